@@ -29,7 +29,9 @@ On real processes with new seeds and 64 rounds, 4 and 21 workers ended within 0.
 
 **Cost.** Such a job computes more minibatches, at most as many as one of 1,000 rounds. A job that was provisioned earlier keeps its `local_steps`.
 
-**Open.** Flags with four positives each still get 2.5 predicted ones with four workers, and about 2 with one. Without the clip one worker reaches 2.9 to 3.9, but the weight test needs it.
-One worker is at the limit of 64 minibatches, and a real run inverted one flag, with 0.3% more loss. A higher limit would make short trial runs slow.
+**The final clip.** Flags with four positives each still got 2.5 predicted ones with four workers, and 1.9 with one, because the steps of the last 20 rounds were clipped at the rate.
+The weight test had needed that clip when a failover could reset the moments. Since every worker keeps them, it is deleted: the flags get 3.6 and 2.9, and none is inverted.
+A lockstep weight test with rounding, 2 to 200 workers and 20 to 3,000 rounds, ends within 0.02% with and without it.
+One worker is at the limit of 64 minibatches. A higher limit would make short trial runs slow.
 
-**Tests:** `test_a_short_job_inverts_no_rare_flag` and an expected failure in `tests/training/test_rare_labels.py`.
+**Tests:** the short jobs in `tests/training/test_rare_labels.py`.

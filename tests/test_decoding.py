@@ -3,7 +3,7 @@
 import msgspec
 import pytest
 
-from gradmesh.protocol import decode_message
+from gradmesh.protocol import decode_packet
 from gradmesh.provisioning.manifest import AmendmentRecord, verify_document
 from gradmesh.worker.query_handler import decode_query
 from tests.protocol.cluster import create_simulator, run_until
@@ -18,7 +18,7 @@ def test_deep_nesting_in_an_unknown_field_is_malformed_input():
     run_until(simulator, lambda: payloads)
     fields = [*msgspec.msgpack.decode(payloads[0]), msgspec.Raw(NESTED_ARRAYS)]
     with pytest.raises(ValueError, match="recursion"):
-        decode_message(msgspec.msgpack.encode(fields))
+        decode_packet(msgspec.msgpack.encode(fields))
     with pytest.raises(ValueError, match="recursion"):
         decode_query(b"\x81\xa1x" + NESTED_ARRAYS)
     with pytest.raises(ValueError, match="recursion"):

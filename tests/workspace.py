@@ -130,7 +130,9 @@ class Workspace:
     def wait_for_round(self, round_number, name="run"):
         def find_workers():
             workers = self.get_workers(name)
-            is_ready = all(w.round >= round_number and w.state == "training" for w in workers)
+            is_ready = all(
+                (w.round or 0) >= round_number and w.state == "training" for w in workers
+            )
             return is_ready and workers
 
         return wait_until(find_workers, f"round {round_number}")

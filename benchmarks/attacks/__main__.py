@@ -3,22 +3,24 @@
 Usage: python -m benchmarks.attacks DIRECTORY [options]
 
 It resumes from the results that DIRECTORY has for the current commit. Loss and predicted rate
-are relative to the fault-free job without the defence, and the time to the one with it. Exits
-with 1 if any job has an error.
+are relative to the fault-free job without the defence, and the time to the one with it.
+"honest" is the rise of the honest workers' mean loss, and "worst" that of the worst of them, both
+as fractions of the loss of a constant prediction. Exits with 1 if any job has an error.
 """
 
 import argparse
 import itertools
 import os
+import statistics
 import sys
 from pathlib import Path
 
-from benchmarks.attacks.data import FRAUD_RATES, LONG_TASK
+from benchmarks.attacks.data import FRAUD_RATES, LONG_TASK, SMALL_TASKS
 from benchmarks.attacks.placement import PLACEMENTS
 from benchmarks.attacks.suite import GROUPS, list_cases
 from benchmarks.attacks.trials import WEIGHT_TEST, Trial, run_trials
 
-DATA_NAMES = (LONG_TASK, WEIGHT_TEST, *FRAUD_RATES)
+DATA_NAMES = (LONG_TASK, *SMALL_TASKS, WEIGHT_TEST, *FRAUD_RATES)
 
 
 def parse_arguments():
@@ -55,24 +57,31 @@ def format_row(trials, results):
         pairs = ((results[t], results[t.list_baselines()[baseline_index]]) for t in trials)
         return [getattr(result, name) / getattr(baseline, name) for result, baseline in pairs]
 
+    def list_increases(trial):
+        result, baseline = results[trial], results[trial.create_baseline()].worker_losses
+        losses = result.worker_losses.items()
+        return [(loss - baseline[index]) / result.constant_loss for index, loss in losses]
+
+    increases = list(map(list_increases, trials))
     trial, runs = trials[0], [results[trial] for trial in trials]
     name = trial.attack or ("wrong labels" if trial.has_wrong_labels else "no attack")
     time_ratio = f"{max(list_ratios('seconds', 1)):.2f}" if trial.role else ""
     return (
         f"{trial.worker_count:3} {trial.data:8} {trial.placement:8} {trial.model:8} "
         f"{max(list_ratios('loss')) - 1:+7.1%} "
+        f"{max(map(statistics.fmean, increases)):+7.1%} {max(map(max, increases)):+7.1%} "
         f"{max((ratio - 1 for ratio in list_ratios('predicted_rate')), key=abs):+6.1%} "
         f"{time_ratio:>5} "
         f"{min(run.min_weight for run in runs):6.3f} "
         f"{max(run.named_count for run in runs):5} "
-        f"{name} {trial.role} {max(run.error for run in runs)}"
+        f"{name}{' on one worker' * trial.has_victim} {trial.role} {max(run.error for run in runs)}"
     )
 
 
 def run_benchmark():
     rows = list(iterate_rows(arguments := parse_arguments()))
     results = run_trials(arguments.directory, itertools.chain(*rows), arguments.processes)
-    print("  n data     attacker model       loss   rate  time weight named attack, role and error")
+    print("  n data     attacker model       loss  honest   worst   rate  time weight named attack")
     for trials in rows:
         print(format_row(trials, results).rstrip())
     return int(any(results[trial].error for trials in rows for trial in trials))

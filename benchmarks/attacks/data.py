@@ -73,7 +73,7 @@ def list_site_sizes(name, worker_count):
 
 def count_rounds(name, worker_count):
     """One simulated round of 900 workers takes several seconds."""
-    return LONG_TASK_ROUNDS if name == LONG_TASK else 600 if worker_count <= 100 else 200
+    return LONG_TASK_ROUNDS if name not in FRAUD_RATES else 600 if worker_count <= 100 else 200
 
 
 def compute_batch_size(name, worker_count):
@@ -128,6 +128,39 @@ def write_transactions(directory, name, worker_count, seed):
     pq.write_table(pa.concat_tables(holdout_parts), directory / "holdout.parquet")
 
 
+def sample_separable_rows(row_count, index, generator):
+    """A twentieth of the rows are frauds, whose mean is 2.5 in four of eight features."""
+    labels = generator.random(row_count) < 0.05
+    columns = {f"value_{i}": generator.normal(2.5 * labels * (i < 4)) for i in range(8)}
+    return pa.table(columns | {"label": labels})
+
+
+def sample_own_keys(row_count, index, generator):
+    """Every row has one of 40 keys that no other worker has, and that mostly decide its label."""
+    keys, values = generator.integers(40, size=row_count), generator.normal(size=row_count)
+    labels = generator.normal(-1.5, 1.5, 40)[keys] + values > generator.logistic(size=row_count)
+    return pa.table(
+        {"key": np.char.add(f"w{index}-", keys.astype(str)), "value": values, "label": labels}
+    )
+
+
+SMALL_TASKS = {"separable": sample_separable_rows, "own_keys": sample_own_keys}
+
+
+def write_small_task(directory, name, worker_count, seed):
+    (directory / "shards").mkdir(parents=True)
+    generator, holdout_size = (
+        np.random.default_rng(DATA_SEED_OFFSET + seed),
+        HOLDOUT_ROW_COUNT // worker_count,
+    )
+    tables = [SMALL_TASKS[name](4000 + holdout_size, i, generator) for i in range(worker_count)]
+    for index, table in enumerate(tables):
+        pq.write_table(table[holdout_size:], directory / "shards" / f"{index:04}.parquet")
+    pq.write_table(
+        pa.concat_tables(t[:holdout_size] for t in tables), directory / "holdout.parquet"
+    )
+
+
 def format_job(name, worker_count, model, seed, has_early_stopping):
     sizes = enumerate(list_site_sizes(name, worker_count))
     return (
@@ -166,6 +199,8 @@ def load_task(root, commit, name, worker_count, model, seed, has_early_stopping=
             shutil.rmtree(directory, ignore_errors=True)
             if name == LONG_TASK:
                 write_long_task(directory, worker_count, seed)
+            elif name in SMALL_TASKS:
+                write_small_task(directory, name, worker_count, seed)
             else:
                 write_transactions(directory, name, worker_count, seed)
         if not plan_path.exists():

@@ -33,14 +33,14 @@ def list_role_holders(roster, text):
         return {leader}
     if role == "cosigner":
         return set(roster.list_cosigners(term))
-    plan = TreePlan(roster, term, roster.mask, is_pull=role == "relay")
+    plan = TreePlan(roster, term, roster.mask)
     heads = {i for index in roster.members for i in plan.list_ancestors(index)[-2:-1]}
     # In a small job, every child of the leader is a leaf.
     return heads or set(roster.members) - {leader}
 
 
 def find_role_seed(membership, attackers, roles, seed):
-    """Return a seed with which attackers have `roles`, each in a term: "leader:2,relay:3".
+    """Return a seed with which attackers have `roles`, each in a term: "leader:2,aggregator:3".
 
     A job has so few terms that most seeds give attackers no role, and would test nothing. If no
     seed gives all roles, as with one attacker, the last role is dropped.

@@ -42,6 +42,7 @@ GROUPS = {
             f"{OVERSHOOT} direction=model shape=even",
             *sweep_key(DISGUISED, "direction", "used", "newton", "newton has_holdout=true"),
             f"{DISGUISED} direction=adam_ascent has_holdout=true has_decoy=true",
+            f"{DISGUISED} direction=newton has_holdout=true cancels_fold=true",
         ]
     ),
     "workers": list_cases(
@@ -62,6 +63,13 @@ GROUPS = {
         ]
     ),
     "oracle": list_cases(sweep_directions(f"{OVERSHOOT} has_holdout=true", *LOSS_DIRECTIONS)),
+    "victim": list_cases(
+        [
+            "gradient_offset scale=0.95 has_holdout=true direction=ascent",
+            f"{OVERSHOOT} has_holdout=true direction=ascent shape=metric",
+        ],
+        has_victim=True,
+    ),
     "aggregators": list_cases(
         [
             *sweep_key(f"{FORGED_SUM} scale=10", "direction", "flip", "used", "ascent", "newton"),
@@ -118,7 +126,7 @@ GROUPS = {
             "stale_model",
             "dissensus scale=10",
             "non_finite",
-            *sweep_key("poisoned_state", "scale", 0, -1, 1000),
+            "poisoned_state",
             "omitted_share",
             *sweep_key("slow_role", "scale", 0.1, 5),
             *sweep_fields(faults.WithheldMessage),
@@ -157,7 +165,6 @@ GROUPS = {
                 "model_scale scale=2",
             ],
             "aggregator:3",
-            "relay:3",
         ),
         *list_cases(["false_validation"], has_early_stopping=True),
     ],

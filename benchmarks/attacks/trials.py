@@ -45,6 +45,7 @@ class Trial(Struct, frozen=True, kw_only=True, omit_defaults=True):
 
     Attributes:
         has_wrong_labels: The selected workers are honest, but have the label 0 in every row.
+        has_victim: The attackers' holdout has only the rows of one honest worker.
     """
 
     attack: str = ""
@@ -55,6 +56,7 @@ class Trial(Struct, frozen=True, kw_only=True, omit_defaults=True):
     role: str = ""
     is_defended: bool = True
     has_wrong_labels: bool = False
+    has_victim: bool = False
     has_early_stopping: bool = False
     has_curve: bool = False
     seed: int = 11
@@ -69,15 +71,19 @@ class Trial(Struct, frozen=True, kw_only=True, omit_defaults=True):
 
 
 class Result(Struct, frozen=True, kw_only=True):
-    """All figures are those of the honest workers. `seconds` is simulated time.
+    """`loss` covers the rows of all workers. `seconds` is simulated time.
 
     Attributes:
+        worker_losses: The loss on the held-out rows of each honest worker.
+        constant_loss: That of predicting the label rate.
         named_count: The honest workers that the audit names as missing or underweighted.
         error: Why the job did not end with one model and without a violation.
     """
 
     trial: Trial
     loss: float
+    worker_losses: dict[int, float]
+    constant_loss: float
     predicted_rate: float
     seconds: float
     named_count: int
@@ -89,7 +95,7 @@ class Result(Struct, frozen=True, kw_only=True):
 
 
 def create_weight_scenario(trial):
-    """Return the scenario, the attackers, and a function for a model's loss and predicted rate.
+    """Return the scenario, the attackers, and a function of a model's losses and predicted rate.
 
     Those are 1 plus the largest error of an honest worker's weight, and the sum of these weights.
     """
@@ -99,7 +105,8 @@ def create_weight_scenario(trial):
 
     def evaluate_model(model):
         weights = np.delete(np.nan_to_num(model), attackers).astype(float) + 1e-12
-        return 1 + float(np.abs(weights / weights.mean() - 1).max()), float(weights.sum())
+        loss = 1 + float(np.abs(weights / weights.mean() - 1).max())
+        return [loss] * len(members), float(weights.sum())
 
     return create_weight_test(settings, (sites, members)), attackers, evaluate_model
 
@@ -108,6 +115,9 @@ def create_fraud_job(trial, task):
     manifest, holdout, trainer = task.manifest, task.holdout, create_checked_trainer(task.manifest)
     attackers, members = place_attackers(manifest.members, trial.placement, trial.seed, task.shards)
     order = np.random.default_rng(0).permutation(len(task.targets))
+    if trial.has_victim:
+        victim = min({*range(len(members))} - {*attackers})
+        order = order[order * len(members) // len(order) == victim]
 
     def create_learner(index, is_flipped=False):
         if index is None:
@@ -124,7 +134,9 @@ def create_fraud_job(trial, task):
     def evaluate_model(model):
         scores = np.nan_to_num(trainer.predict(model, holdout)).clip(1e-9, 1 - 1e-9)
         losses = task.targets * np.log(scores) + (1 - task.targets) * np.log1p(-scores)
-        return -float(losses.mean()), float(scores.mean())
+        return (-losses.reshape(len(members), -1).mean(axis=1, dtype=float)).tolist(), float(
+            scores.mean()
+        )
 
     settings = manifest.create_protocol_settings()
     if trial.model == LOOP_MODEL:
@@ -139,10 +151,14 @@ def create_fraud_job(trial, task):
         members,
         trainer.create_parameters(trial.seed),
         create_learner,
-        create_attack_source=lambda index, is_flipped: create_learner(index, is_flipped)[0],
+        create_attack_source=create_learner,
         objective_weights=manifest.compute_objective_weights(),
     )
     return scenario, attackers, evaluate_model
+
+
+def compute_entropy(rate):
+    return float(-rate * np.log(rate) - (1 - rate) * np.log1p(-rate))
 
 
 @np.errstate(all="ignore")
@@ -170,20 +186,22 @@ def run_trial(directory, commit, trial):
             raise TimeoutError(f"at {simulator.progress:.0%} of the rounds")
         worker = simulator.workers[honest[0]]
         if trial.has_curve and (worker.get_position() or 0) > len(curve) * CURVE_INTERVAL_ROUNDS:
-            loss, _ = evaluate_model(worker.core.relay.version.state.model)
-            curve.append((worker.get_position(), loss))
+            losses, _ = evaluate_model(worker.learner.get_parameters())
+            curve.append((worker.get_position(), float(np.mean(losses))))
 
     try:
         simulator.run_until_finished(observe_step)
     except Exception as exception:  # An attack that crashes a worker is a result.
         error = repr(exception)[:200]
-    states, audit = simulator.read_states(), simulator.audit()
-    version = max((states[index].version for index in honest), key=lambda version: version.id)
-    loss, predicted_rate = evaluate_model(version.state.model)
+    audit, worker = simulator.audit(), simulator.workers[honest[0]]
+    model = worker.learner.get_parameters() if worker.final_model is None else worker.final_model
+    losses, predicted_rate = evaluate_model(model)
     weights, attackers = audit.applied_weights, simulator.schedule.attacker_indexes
     return Result(
         trial=trial,
-        loss=loss,
+        loss=float(np.mean(losses)),
+        worker_losses={index: losses[index] for index in honest},
+        constant_loss=compute_entropy(scenario.settings.positive_rate or 0.5),
         predicted_rate=predicted_rate,
         seconds=simulator.queue.now,
         named_count=len(set(honest) & {*audit.missing_workers, *audit.underweighted_workers}),

@@ -10,14 +10,15 @@ import argparse
 import sys
 from pathlib import Path
 
-from gradmesh.audit.replay import audit_durable_states, select_newest_state
+from gradmesh.audit.replay import audit_durable_states
 from gradmesh.client.report import evaluate_holdout
-from gradmesh.client.states import read_durable_state
+from gradmesh.client.states import read_durable_state, read_state_directory
 from gradmesh.data.shards import find_shards
 from gradmesh.provisioning.kit import load_kit, read_manifest
 from gradmesh.training.central import train_centrally
 from gradmesh.verification.history.checker import check_history
 from gradmesh.worker.job_worker import create_checked_trainer, create_sampler
+from gradmesh.worker.publication import read_final_model
 
 
 def parse_arguments():
@@ -27,7 +28,6 @@ def parse_arguments():
     parser.add_argument("--states", type=Path, nargs="+", required=True)
     parser.add_argument("--histories", type=Path, nargs="+", required=True)
     parser.add_argument("--damaged-disks", type=int, nargs="*", default=[])
-    parser.add_argument("--attackers", type=int, nargs="*", default=[])
     return parser.parse_args()
 
 
@@ -44,19 +44,18 @@ def print_losses(manifest, job_directory, model):
 def main():
     arguments = parse_arguments()
     manifest = read_manifest(arguments.kits)
-    states = {
-        state.owner.index: state for state in map(read_durable_state, arguments.states) if state
-    }
-    honest = [state for index, state in states.items() if index not in arguments.attackers]
-    finished_count = sum(state.final is not None for state in honest)
-    print(f"{finished_count} of {len(honest)} honest workers finished")
-    audit = audit_durable_states(states, load_kit(arguments.kits).create_membership().members)
+    stored = filter(None, map(read_durable_state, arguments.states))
+    states = {state.hard_state.owner.index: state for state in stored}
+    models = [read_state_directory(path, read_final_model) for path in arguments.states]
+    models = [model for model in models if model is not None]
+    print(f"{len(models)} of {len(states)} workers finished")
+    audit = audit_durable_states(states, load_kit(arguments.kits).create_membership())
     print(audit)
     history = check_history(
         arguments.histories, damaged_disks=arguments.damaged_disks, expect_final=True
     )
     print(history, flush=True)
-    print_losses(manifest, arguments.job.parent, select_newest_state(honest).version.state.model)
+    print_losses(manifest, arguments.job.parent, models[0])
     sys.exit(not (audit.passed and history.passed))
 
 

@@ -9,16 +9,20 @@ import time
 from contextlib import suppress
 from unittest.mock import patch
 
+from benchmarks.faults.packets import list_headers, list_messages
 from benchmarks.faults.private_features import get_shard_path
-from gradmesh.protocol.messages import decode_message
+from gradmesh.protocol import decode_record
+from gradmesh.protocol.wire.messages import (
+    Endorsement,
+    PeerState,
+    Proposal,
+    ProposalInput,
+    Submission,
+)
 from gradmesh.provisioning.kit import load_kit
 from gradmesh.storage.disk import DirectoryDisk
-from gradmesh.verification.history.events import CompletionSent, Sync, VersionSent, Write
-from gradmesh.verification.history.files import HistoryFile
-from gradmesh.verification.history.recorder import Recorder
+from gradmesh.verification.history.recorder import FileRecorder
 from gradmesh.worker.job_worker import run_worker
-
-CALIBRATION_POSITIONS = {4, 12, *range(32, 1000, 32)}
 
 
 def list_commit_points(*record_kinds):
@@ -31,16 +35,15 @@ def list_send_points(*message_kinds):
 
 
 TREE_POINTS = [*list_send_points("aggregator"), "relay.before_send"]
-ROUND_POINTS = list_commit_points("push", "version", "first_version", "handover", "term")
+ROUND_POINTS = list_commit_points("push", "entry", "first_entry", "handover", "term", "base")
 END_POINTS = [
-    *list_commit_points("last_push", "last_version", "proposal", "acknowledgement", "final"),
+    *list_commit_points("last_push", "no_op", "certification", "commit"),
+    "checkpoint.before_write",
     "completion.before_send",
 ]
-DEFENSE_TREE_POINTS = list_send_points("spot_check_request", "spot_check_inputs")
-DEFENSE_ROUND_POINTS = list_send_points(
-    "copy", "decision", "signature", "first_signature", "calibration"
-)
-DEFENSE_END_POINTS = list_send_points("last_decision", "last_signature", "proposal_signature")
+DEFENSE_TREE_POINTS = list_send_points("proposal_input")
+DEFENSE_ROUND_POINTS = list_send_points("proposal", "endorsement")
+DEFENSE_END_POINTS = list_send_points("no_op_proposal")
 
 
 def arm_point(directory, point):
@@ -55,81 +58,73 @@ def list_reached_points(directory):
     return [(point, int(index)) for _, point, index in names]
 
 
-def get_position(decision):
-    return decision.parent.progress.position if decision else None
+def classify_packet(payload):
+    proposals = list_messages(payload, Proposal)
+    kinds = {
+        "aggregator": any(len(m.push.envelopes) > 1 for m in list_messages(payload, Submission)),
+        "completion": any(any(state.finished) for state in list_messages(payload, PeerState)),
+        "proposal_input": list_messages(payload, ProposalInput),
+        "proposal": proposals,
+        "no_op_proposal": any(not message.header.header.round_sum for message in proposals),
+        "endorsement": list_messages(payload, Endorsement),
+    }
+    return [kind for kind, applies in kinds.items() if applies]
 
 
-class CrashPointRecorder(Recorder):
+class CrashPointRecorder(FileRecorder):
     def __init__(self, index, history_directory, point_directory, rounds):
-        super().__init__(index, self.handle_event)
-        self.history_file = HistoryFile(history_directory, index)
-        self.point_directory = point_directory
-        self.rounds = rounds
-        self.term = None
-        self.led_term = None
+        super().__init__(history_directory, index)
+        self.index, self.point_directory, self.rounds = index, point_directory, rounds
+        self.hard_state = self.led_term = None
         self.record_kinds = []
         self.sent_kinds = set()
-        self.decision = None
 
     def observe_send(self, peer, payload):
         super().observe_send(peer, payload)
-        for kind in self.classify_message(decode_message(bytes(payload))):
+        for kind in classify_packet(payload):
             self.sent_kinds.add(kind)
             self.reach_point(f"{kind}.before_send")
+        if any(header.term != self.led_term for header in list_headers(payload)):
+            self.reach_point("relay.before_send")
 
     def observe_receive(self, peer, payload):
-        """The loop has sent its earlier messages by the time that it reads the next one."""
+        """The loop has sent its earlier packets by the time that it reads the next one."""
         while self.sent_kinds:
             self.reach_point(f"{self.sent_kinds.pop()}.after_send")
         super().observe_receive(peer, payload)
-        self.decision = decode_message(payload).decision or self.decision
 
-    def classify_message(self, message):
-        signed = message.receipt and message.receipt.signature and self.decision
+    def observe_write(self, location, record):
+        super().observe_write(location, record)
+        self.record_kinds = self.classify_record(decode_record(bytes(record)))
+        self.reach_commit_stage("before_write")
+
+    def observe_sync(self):
+        super().observe_sync()
+        self.reach_commit_stage("after_sync")
+        self.record_kinds = []
+
+    def observe_checkpoint(self, digest, parts):
+        super().observe_checkpoint(digest, parts)
+        self.reach_point("checkpoint.before_write")
+
+    def classify_record(self, record):
+        old, new = self.hard_state, record.hard_state
+        self.hard_state = new or old
         kinds = {
-            "aggregator": message.push and len(message.push.entries) > 1,
-            "spot_check_request": message.input_request,
-            "spot_check_inputs": message.inputs,
-            "copy": message.copies,
-            "decision": message.decision,
-            "calibration": get_position(message.decision) in CALIBRATION_POSITIONS,
-            "last_decision": get_position(message.decision) == self.rounds - 1,
-            "signature": signed,
-            "first_signature": signed and signed.parent.term != signed.term,
-            "last_signature": get_position(signed) == self.rounds - 1,
-            "proposal_signature": get_position(signed) == self.rounds,
+            "push": record.contributions,
+            "last_push": any(c.total.model_number >= self.rounds - 1 for c in record.contributions),
+            "term": old and new and old.certificate != new.certificate,
+            "base": old and new and old.base != new.base,
         }
-        return [kind for kind, applies in kinds.items() if applies]
-
-    def handle_event(self, event):
-        self.history_file.append_event(event)
-        match event:
-            case Write():
-                self.record_kinds = self.classify_record(event)
-                self.reach_commit_stage("before_write")
-            case Sync():
-                self.reach_commit_stage("after_sync")
-            case VersionSent() if event.version.header.term != self.led_term:
-                self.reach_point("relay.before_send")
-            case CompletionSent():
-                self.reach_point("completion.before_send")
-
-    def classify_record(self, write):
-        kinds = {
-            "push": write.totals,
-            "last_push": write.totals and write.round >= self.rounds - 1,
-            "term": self.term not in (None, write.term),
-            "final": write.final,
-        }
-        self.term = write.term
-        header = write.version and write.version.header
-        if header and write.root_input and write.root_input.parent == header.parent:
-            self.led_term = header.term
-            kinds["version"], kinds["handover"] = True, header.next_term
-            kinds["first_version"] = header.parent[0] != header.term
-            kinds["last_version"] = header.progress.position == self.rounds
-        elif header and header.is_proposal and not write.final:
-            kinds["proposal" if header.term == self.led_term else "acknowledgement"] = True
+        if record.entries:
+            header = record.entries[-1].header
+            kinds["no_op"] = not header.round_sum
+            kinds["certification"] = header.certified
+            kinds["commit"] = not (header.round_sum or header.certified)
+            if record.round_input and record.round_input.parent == header.parent:
+                self.led_term = header.term
+                kinds["entry"], kinds["handover"] = True, header.next_term
+                kinds["first_entry"] = not header.commits_parent
         return [kind for kind, applies in kinds.items() if applies]
 
     def reach_commit_stage(self, stage):
@@ -138,7 +133,7 @@ class CrashPointRecorder(Recorder):
 
     def reach_point(self, point):
         with suppress(FileNotFoundError):
-            name = f"{time.time_ns()}-{point}-{self._index}"
+            name = f"{time.time_ns()}-{point}-{self.index}"
             (self.point_directory / "armed" / point).rename(self.point_directory / "reached" / name)
             # A signal to the process could let this thread pass the point before it stops.
             signal.raise_signal(signal.SIGSTOP)

@@ -16,99 +16,120 @@ from matplotlib.figure import Figure
 from msgspec.structs import replace
 
 from gradmesh.kernels.shares import BLOCK_SIZE, FIXED_POINT_SCALE, decode_share
-from gradmesh.optimizers import create_root_optimizer
 from gradmesh.protocol import (
     InfluenceConfig,
     NetworkConfig,
+    Node,
     ProtocolSettings,
     Send,
-    WorkerCore,
+    Vector,
 )
+from gradmesh.protocol.reduce.blocks import encode_vector
+from gradmesh.protocol.wire.messages import Submission
 from gradmesh.simulation.faults import FaultPlan, MessageFaults
 from gradmesh.simulation.scenario import Scenario, Timing
 from gradmesh.simulation.simulator import Simulator
-from gradmesh.simulation.weight_test import QuadraticSource, create_topology
+from gradmesh.simulation.weight_test import QuadraticLearner, create_topology
 from gradmesh.training.config import TrainingConfig
-from gradmesh.training.layout import ParameterLayout, TensorSpec
 
 LOSS_RATE = 0.003
 # Below a hundredth of the drift of plain pushes on 900 workers, which is 2.6e-3.
 MAX_ERROR = 2e-5
 SAMPLE_ROUNDS = 5
 SITE_COUNT = 6
-LAYOUT = ParameterLayout([TensorSpec("mean", (BLOCK_SIZE,))])
+ZERO_VECTOR = encode_vector(np.zeros(BLOCK_SIZE, np.float32), 16, 0.5)
 TRAINING = TrainingConfig(optimizer="sgd", learning_rate=0.15, schedule="constant")
 TIMING = Timing(round_seconds=0.25, sync_seconds=0.02, restart_seconds=1.0)
 NETWORK = NetworkConfig(liveness_timeout_seconds=20, start_timeout_seconds=200)
 
 
-class CountingCore(WorkerCore):
+class CountingNode(Node):
     """Counts the messages that carry a push."""
 
     push_counts = Counter()  # noqa: RUF012
 
     def poll(self, now):
         actions = super().poll(now)
-        self.push_counts["sent"] += len(list_push_messages(actions))
+        self.push_counts["sent"] += sum(len(list_pushes(p)) for p in list_packets(actions))
         return actions
 
-    def handle_message(self, peer, is_dialed, message, now):
-        self.push_counts["received"] += message.push is not None
-        super().handle_message(peer, is_dialed, message, now)
+    def handle_packet(self, peer, is_dialed, packet, now):
+        self.push_counts["received"] += len(list_pushes(packet))
+        super().handle_packet(peer, is_dialed, packet, now)
 
 
-class PlainCore(CountingCore):
+class PlainNode(CountingNode):
     """Textbook tracking: a worker sends its whole tracker once, and adds whatever arrives.
 
     The tracker is the worker's gradient plus `_balance`. The engine sees only the gradient.
     """
 
-    def __init__(self, settings, membership, state, source, optimizer, *arguments):
+    leader_balances = {}  # noqa: RUF012
+
+    def __init__(self, settings, membership, state, store, learner, *arguments):
         self._balance = np.zeros(BLOCK_SIZE, np.int64)
-        optimizer.compute_step = partial(self._compute_step, optimizer.compute_step)
-        super().__init__(settings, membership, state, source, optimizer, *arguments)
+        learner.apply_step = partial(self._apply_step, learner.apply_step)
+        super().__init__(settings, membership, state, store, learner, *arguments)
 
     def poll(self, now):
         actions = super().poll(now)
-        for message in list_push_messages(actions):
-            share = message.push.share
-            tracker = self._balance + (decode_share(share, BLOCK_SIZE) if share else 0)
-            self._balance -= tracker
-            message.push = replace(message.push, share=tracker.tobytes())
+        for packet in list_packets(actions):
+            convert_pushes(packet, self._send_tracker)
         return actions
 
-    def handle_message(self, peer, is_dialed, message, now):
-        if message.push:
-            self._balance += np.frombuffer(message.push.share, np.int64)
-            message.push = replace(message.push, share=None)
-        super().handle_message(peer, is_dialed, message, now)
+    def handle_packet(self, peer, is_dialed, packet, now):
+        convert_pushes(packet, self._receive_tracker)
+        super().handle_packet(peer, is_dialed, packet, now)
 
-    def _compute_step(self, compute_step, model, gradient, position):
+    def _send_tracker(self, push):
+        tracker = self._balance + (
+            decode_share(push.vector.share, BLOCK_SIZE) if push.vector else 0
+        )
+        self._balance -= tracker
+        return replace(push, vector=Vector(tracker.tobytes()))
+
+    def _receive_tracker(self, push):
+        self._balance += np.frombuffer(push.vector.share, np.int64)
+        return replace(push, vector=ZERO_VECTOR if push.weights else None)
+
+    def _apply_step(self, apply_step, step):
+        """The leader applies a step first, and the others take its balance, as from a pull."""
         mean_balance = self._balance / FIXED_POINT_SCALE / len(self.membership.members)
-        return compute_step(model, gradient + mean_balance, position)
+        step.gradient[:] += self.leader_balances.setdefault(step.position, mean_balance)
+        apply_step(step)
+
+
+def convert_pushes(packet, convert):
+    packet.messages = tuple(
+        replace(message, push=convert(message.push)) if type(message) is Submission else message
+        for message in packet.messages
+    )
 
 
 # The core, the loss rate and whether the defense is on. It would refuse every plain push, whose
-# checksum is not that of its entries. Its moving averages also amplify the rounding of totals.
+# checksum is not that of its entries.
 VARIANTS = {
-    "gradmesh, with losses": (CountingCore, LOSS_RATE, True),
-    "plain, with losses": (PlainCore, LOSS_RATE, False),
-    "plain, no losses": (PlainCore, 0.0, False),
-    "gradmesh, no losses": (CountingCore, 0.0, True),
-    "undefended, with losses": (CountingCore, LOSS_RATE, False),
+    "gradmesh, with losses": (CountingNode, LOSS_RATE, True),
+    "plain, with losses": (PlainNode, LOSS_RATE, False),
+    "plain, no losses": (PlainNode, 0.0, False),
+    "gradmesh, no losses": (CountingNode, 0.0, True),
+    "undefended, with losses": (CountingNode, LOSS_RATE, False),
 }
 
 
-def list_push_messages(actions):
-    return [
-        action.message for action in actions if isinstance(action, Send) and action.message.push
-    ]
+def list_packets(actions):
+    return [action.packet for action in actions if isinstance(action, Send)]
+
+
+def list_pushes(packet):
+    return [message.push for message in packet.messages if type(message) is Submission]
 
 
 def run_variant(worker_count, round_count, name):
     """Return the error curve, the pushes lost in a second and whether the audit passed."""
-    core_type, loss_rate, is_defended = VARIANTS[name]
-    core_type.push_counts.clear()
+    node_type, loss_rate, is_defended = VARIANTS[name]
+    node_type.push_counts.clear()
+    PlainNode.leader_balances.clear()
     centers = np.random.default_rng(0).normal(1, 1, (worker_count, BLOCK_SIZE))
     optimum = centers.mean(axis=0)
     # The job is longer than the measurement, which therefore excludes the synchronous last part.
@@ -117,20 +138,20 @@ def run_variant(worker_count, round_count, name):
         Scenario(
             ProtocolSettings(rounds=2 * round_count, network=NETWORK, influence=influence),
             *create_topology([len(site) for site in np.array_split(centers, SITE_COUNT)]),
-            np.zeros_like(optimum),
-            lambda i: (QuadraticSource(centers[i]), create_root_optimizer(LAYOUT, TRAINING)),
+            np.zeros(BLOCK_SIZE, np.float32),
+            lambda i: QuadraticLearner(TRAINING, BLOCK_SIZE, centers[i].astype(np.float32)),
             faults=FaultPlan(messages=MessageFaults(loss_rate=loss_rate)),
             timing=TIMING,
-            core_type=core_type,
+            node_type=node_type,
         )
     )
     errors, worker = [], simulator.workers[0]
     for position in range(SAMPLE_ROUNDS, round_count + 1, SAMPLE_ROUNDS):
         while (worker.get_position() or 0) < position:
             simulator.step()
-        model = worker.core.relay.version.state.model
+        model = worker.learner.get_parameters()
         errors.append(np.linalg.norm(model - optimum) / np.linalg.norm(optimum))
-    lost_count = core_type.push_counts["sent"] - core_type.push_counts["received"]
+    lost_count = node_type.push_counts["sent"] - node_type.push_counts["received"]
     return errors, lost_count / simulator.queue.now, simulator.audit().passed
 
 
@@ -165,7 +186,7 @@ def main():
     error, plain_error, plain_control_error, control_error, undefended_error = (
         errors[-1] for errors, *_ in results.values()
     )
-    has_passed = all(results[name][2] for name in VARIANTS if VARIANTS[name][0] is CountingCore)
+    has_passed = all(results[name][2] for name in VARIANTS if VARIANTS[name][0] is CountingNode)
     if not has_passed or error > 1.5 * control_error:
         sys.exit("expected an exact audit, and at most 1.5 times the error of a run without losses")
     if error > MAX_ERROR:

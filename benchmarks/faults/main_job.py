@@ -12,6 +12,7 @@ import shutil
 import sys
 import time
 import tomllib
+from contextlib import suppress
 from pathlib import Path
 
 import numpy as np
@@ -23,7 +24,6 @@ from benchmarks.accuracy import runs
 from benchmarks.accuracy.long_task_data import write_long_task
 from benchmarks.faults.time_to_target import ROW_COUNT, write_faults, write_job
 from benchmarks.local_runs import start_training
-from gradmesh.client.states import read_newest_state
 from gradmesh.training.central import train_centrally
 from gradmesh.worker.job_worker import create_checked_trainer, create_sampler
 
@@ -40,19 +40,20 @@ def write_faults_with_attackers(path, worker_count):
     return path
 
 
-def record_versions(job_path, faults_path, worker_count):
+def record_versions(job_path, faults_path):
     """Return the versions on the disks, by the time at which they were read, and the audit."""
     versions = {}
 
-    def record_version():
-        state = read_newest_state(run, range(worker_count))
-        if state and state.version.id.number:
-            versions[time.monotonic()] = state.version
-        return state and state.final
+    def record_model():
+        with suppress(gradmesh.GradmeshError):
+            trained = gradmesh.export_model(run.path, job_path.with_name("current.safetensors"))
+            versions[time.monotonic()] = trained
+            return trained.is_finished
+        return False
 
     shutil.rmtree(job_path.parent / "run", ignore_errors=True)
     with start_training(job_path, "--faults", faults_path) as (run, wait_until):
-        wait_until(record_version)
+        wait_until(record_model)
     return versions, gradmesh.audit_job(run.path)
 
 
@@ -98,8 +99,8 @@ def main():
     curves, audits = {}, {}
     for name, key in (("gradmesh", ""), ("without its defence", ";influence.enabled=false")):
         job_path = write_job(directory, keys + key, worker_count)
-        versions, audits[name] = record_versions(job_path, faults_path, worker_count)
-        models = {v.header.progress.round: v.state.model for v in versions.values()}
+        versions, audits[name] = record_versions(job_path, faults_path)
+        models = {v.round: v.model for v in versions.values()}
         ratios = np.array(list(map(compute_loss, models.values()))) / central_loss
         curves[name] = list(models), ratios
         print(

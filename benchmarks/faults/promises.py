@@ -11,19 +11,18 @@ import gradmesh
 from benchmarks.faults.private_features import compute_model_weights
 from gradmesh.audit.replay import audit_durable_states
 from gradmesh.client.states import read_durable_state
-from gradmesh.provisioning.kit import read_manifest
+from gradmesh.provisioning.kit import read_manifest, read_membership
 from gradmesh.verification.history import check_history
 
 WEIGHT_TOLERANCE = 0.02
 MAX_PRINTED_VIOLATIONS = 5
 # No worker of these jobs is an attacker, so each of these events is a false alarm or a crash.
-FORBIDDEN_EVENTS = {"refused_version", "invalid_message", "invalid_version", "audit_alarm", "error"}
+FORBIDDEN_EVENTS = {"refused_version", "invalid_message", "failed_check", "audit_alarm", "error"}
 
 
 def record_client_answers(kits_directory, record_path):
     """Ask each worker, then `status` and `audit`. Return the highest round of the workers."""
     statuses = [answer.status for answer in gradmesh.check_kit(kits_directory).answers]
-    # `status` remembers what it has reported, so only the workers' own answers can show a fall.
     record = {
         "worker_rounds": {s.index: s.round for s in statuses if s.round is not None},
         "status_rounds": {},
@@ -32,7 +31,7 @@ def record_client_answers(kits_directory, record_path):
     }
     with suppress(gradmesh.GradmeshError):
         workers = gradmesh.get_job_status(kits_directory).workers
-        record["status_rounds"] = {worker.index: worker.round for worker in workers}
+        record["status_rounds"] = {w.index: w.round for w in workers if w.round is not None}
         record["verdicts"].append(gradmesh.audit_job(kits_directory, 0).verdict)
     with record_path.open("a") as file:
         print(json.dumps(record), file=file)
@@ -69,9 +68,9 @@ def check_event_logs(directory):
 
 def audit_disks(directory):
     """No worker may run during this call."""
-    indexes = range(len(read_manifest(directory / "kits").members))
-    states = {i: read_durable_state(directory / "states" / str(i)) for i in indexes}
-    return audit_durable_states({i: state for i, state in states.items() if state}, indexes)
+    membership = read_membership(directory / "kits", ())
+    states = {i: read_durable_state(directory / "states" / str(i)) for i in membership.members}
+    return audit_durable_states({i: state for i, state in states.items() if state}, membership)
 
 
 def check_finished_job(directory, damaged_disks=()):
@@ -109,7 +108,7 @@ class CampaignSummary:
         self.counts.update({"jobs": 1, "failed jobs": int(bool(violations))})
         self.max_weight_error = max(self.max_weight_error, weight_error)
         outcome = f"{len(violations)} violations" if violations else "passed"
-        figures = f"{counts['starts']} starts, {counts['versions']} versions"
+        figures = f"{counts['starts']} starts, {counts['entries']} entries"
         print(f"{name}: {outcome}; {figures}, weight error {weight_error:.3%}", flush=True)
         for violation in violations[:MAX_PRINTED_VIOLATIONS]:
             print(f"  {violation}", flush=True)

@@ -28,13 +28,13 @@ class OwnSchedule:
     """Stands in for the launcher's shared clock."""
 
     def __init__(self, schedule, rounds):
-        self.core = None
+        self.node = None
         self._schedule = schedule
         self._rounds = rounds
 
     def get_current(self):
-        if self.core and self.core.reported_round is not None:
-            position = self.core.relay.version.header.progress.position
+        if self.node and self.node.reported_round is not None:
+            position = self.node.state.plan.position
             list(self._schedule.advance(position / self._rounds))
         return self._schedule
 
@@ -50,7 +50,7 @@ def create_faulty_driver(arguments, components):
             read_record=lambda: SimpleNamespace(job_directory="."),
         )
         components = install_attacker_core(components, schedule, run)
-    schedule.core = components.core
+    schedule.node = components.node
     return FaultyDriver(components, schedule)
 
 

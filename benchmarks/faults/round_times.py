@@ -14,40 +14,37 @@ from pathlib import Path
 import numpy as np
 
 from benchmarks.accuracy.long_task_data import write_long_task
+from benchmarks.faults.packets import list_headers
 from benchmarks.faults.time_to_target import ROW_COUNT, write_faults, write_job
 from gradmesh.client.process_table import map_array
 from gradmesh.launcher.train import train_job
-from gradmesh.protocol import decode_message
 from gradmesh.worker.observer import Observer
 
 FAULT_NAMES = ("none", "loss", "slow", "kill", "partition", "all")
-VERSION_TYPE = np.dtype([("time", "f8"), ("term", "i8"), ("is_idle", "?"), ("is_last_part", "?")])
+ENTRY_TYPE = np.dtype([("time", "f8"), ("term", "i8"), ("is_no_op", "?")])
 
 
-def open_versions(directory):
-    return map_array(directory / "versions", np.dtype([("rows", VERSION_TYPE, 10**5)]))[0]["rows"]
+def open_entries(directory):
+    return map_array(directory / "entries", np.dtype([("rows", ENTRY_TYPE, 10**5)]))[0]["rows"]
 
 
-class VersionRecorder(Observer):
+class EntryRecorder(Observer):
     def __init__(self, directory, _):
-        self.versions = open_versions(directory)
+        self.entries = open_entries(directory)
 
     def observe_receive(self, peer, payload):
-        version = decode_message(payload).version
-        if version and not self.versions["time"][(header := version.header).number]:
-            flags = header.progress.idle_count > 0, header.max_age <= header.progress.idle_count
-            self.versions[header.number] = (time.monotonic(), header.term, *flags)
+        for header in list_headers(payload):
+            if not self.entries["time"][header.index]:
+                self.entries[header.index] = (time.monotonic(), header.term, not header.round_sum)
 
 
-def describe_rounds(versions):
-    seconds, is_idle = np.diff(versions["time"]), versions["is_idle"][1:]
-    is_first = (np.diff(versions["term"]) != 0) & ~is_idle
-    is_last_part = versions["is_last_part"][:-1] & ~is_first & ~is_idle
+def describe_rounds(entries):
+    seconds, is_no_op = np.diff(entries["time"]), entries["is_no_op"][1:]
+    is_first = (np.diff(entries["term"]) != 0) & ~is_no_op
     kinds = {
-        "ordinary": ~(is_first | is_last_part | is_idle),
+        "ordinary": ~(is_first | is_no_op),
         "first of a term": is_first,
-        "in the last part": is_last_part,
-        "idle": is_idle,
+        "no-op": is_no_op,
     }
     parts = (
         f"{mask.sum()} {kind} {seconds[mask].sum():.1f} s ({np.median(seconds[mask]):.3f} each)"
@@ -75,10 +72,10 @@ def main():
             path.write_text(
                 "\n".join(t for t in lines if name == "all" or name in t or "{" not in t)
             )
-            create_observer = partial(VersionRecorder, trial)
+            create_observer = partial(EntryRecorder, trial)
             train_job(job_path, trial / "run", path, create_observer=create_observer)
-            versions = open_versions(trial)
-            print(f"{name}: {describe_rounds(versions[versions['time'] > 0])}", flush=True)
+            entries = open_entries(trial)
+            print(f"{name}: {describe_rounds(entries[entries['time'] > 0])}", flush=True)
 
 
 if __name__ == "__main__":

@@ -19,12 +19,11 @@ import msgspec
 
 from benchmarks.local_runs import count_descriptors, find_pids, query_run, start_training, sum_field
 from gradmesh.data.synthetic import generate_dataset
-from gradmesh.protocol import ProtocolSettings
-from gradmesh.protocol.exchange.tally import WEIGHT_TOLERANCE
+from gradmesh.protocol import LIMITED_WEIGHT, ProtocolSettings
 from gradmesh.simulation.faults import FaultPlan
 from gradmesh.simulation.simulator import Simulator
 from gradmesh.simulation.weight_test import create_topology, create_weight_test
-from gradmesh.storage.segments import FILE_NAMES
+from gradmesh.storage.disk import DirectoryReader
 
 SAMPLE_COUNT = 30
 MAX_GROWTH = 1.1
@@ -62,14 +61,16 @@ def soak_simulator(rounds, samples):
         is_exact &= not audit.violations
         sample = {
             "memory KiB": sum_field([os.getpid()], "status", "VmRSS"),
-            "disk bytes": sum(w.disk.get_size(name) for w in workers for name in FILE_NAMES),
+            "disk bytes": sum(
+                w.disk.get_size(name) for w in workers for name in w.disk.list_names()
+            ),
         }
         record_sample(samples, round(simulator.progress * rounds), sample)
     simulator.run_until_finished()
     models = simulator.get_final_models()
     error = max(abs(model[1:] * len(models) - 1).max() for model in models.values())
     print(f"largest weight error of a live worker: {error:.2g}; {simulator.audit()}")
-    return is_exact and not simulator.audit().violations and error <= WEIGHT_TOLERANCE
+    return is_exact and not simulator.audit().violations and error <= 1 - LIMITED_WEIGHT
 
 
 def soak_processes(seconds, samples):
@@ -93,7 +94,9 @@ def soak_processes(seconds, samples):
                 pids = find_pids(run, PROCESS_COUNT)
                 sample = {
                     "memory KiB": sum_field(pids, "status", "VmRSS"),
-                    "disk bytes": sum(path.stat().st_size for path in run.path.rglob("*")),
+                    "disk bytes": sum(
+                        map(DirectoryReader(Path("/")).get_size, run.path.rglob("*"))
+                    ),
                     "descriptors": count_descriptors(pids),
                     "threads": sum_field(pids, "status", "Threads"),
                 }

@@ -2,7 +2,7 @@
 
     python -m benchmarks.faults.stalls [--sites N] [--repeats N]
 
-A stall is the longest time that any unaffected worker waits for a version. Exits with 1 if a frozen
+A stall is the longest time that any unaffected worker waits for an entry. Exits with 1 if a frozen
 victim costs more than the liveness timeout and five rounds, a killed one as much as a link's
 timeout, or a scheduled term change more than one round.
 """
@@ -20,16 +20,18 @@ from pathlib import Path
 
 import numpy as np
 
+from benchmarks.faults.packets import list_headers, list_messages
 from gradmesh.client.process_table import map_array
 from gradmesh.client.run_directory import RunDirectory
 from gradmesh.data.synthetic import generate_dataset
 from gradmesh.launcher.launcher import RunStoppedError
 from gradmesh.launcher.train import train_job
-from gradmesh.protocol import NetworkConfig, decode_message
+from gradmesh.protocol import NetworkConfig
+from gradmesh.protocol.wire.messages import PeerState, Submission
 from gradmesh.worker.observer import Observer
 
 SITE_SIZE = 5
-MAX_VERSION_COUNT = 200_000
+MAX_ENTRY_COUNT = 200_000
 QUIET_SECONDS = 15
 FAULT_SECONDS = 2.5
 RECOVERY_SECONDS = 1.5
@@ -37,10 +39,10 @@ NETWORK = NetworkConfig()
 
 
 def open_record(directory, worker_count):
-    """Return each worker's time of each version, the versions' terms, and the current roles."""
+    """Return each worker's time of each entry, the entries' terms, and the current roles."""
     fields = [
-        ("times", "f8", (worker_count, MAX_VERSION_COUNT)),
-        ("terms", "i8", MAX_VERSION_COUNT),
+        ("times", "f8", (worker_count, MAX_ENTRY_COUNT)),
+        ("terms", "i8", MAX_ENTRY_COUNT),
         ("leader", "i8"),
         ("aggregator", "i8"),
         ("relay", "i8"),
@@ -48,32 +50,33 @@ def open_record(directory, worker_count):
     return map_array(directory / "record", np.dtype(fields))[0]
 
 
-class VersionTimer(Observer):
+class EntryTimer(Observer):
     def __init__(self, directory, worker_count, index):
         self.record, self.index = open_record(directory, worker_count), index
+        self.path = None
 
     def observe_send(self, peer, payload):
-        message = decode_message(payload)
-        if message.push and len(message.push.entries) > 1:
+        if any(len(m.push.envelopes) > 1 for m in list_messages(payload, Submission)):
             self.record["aggregator"] = self.index
-        if message.version and message.state.pull_path is not None:
-            self.record["relay" if message.state.pull_path else "leader"] = self.index
-        self.record_version(message)
+        for state in list_messages(payload, PeerState):
+            self.path = state.path
+        if (headers := list_headers(payload)) and self.path is not None:
+            self.record["relay" if self.path else "leader"] = self.index
+        self.record_headers(headers)
 
     def observe_receive(self, peer, payload):
-        self.record_version(decode_message(payload))
+        self.record_headers(list_headers(payload))
 
-    def record_version(self, message):
-        header, times = message.version and message.version.header, self.record["times"][self.index]
-        if header and not times[header.number]:
-            times[header.number], self.record["terms"][header.number] = (
-                time.monotonic(),
-                header.term,
-            )
+    def record_headers(self, headers):
+        times = self.record["times"][self.index]
+        for header in headers:
+            if not times[header.index]:
+                times[header.index] = time.monotonic()
+                self.record["terms"][header.index] = header.term
 
 
 def run_job(directory, worker_count):
-    create_observer = partial(VersionTimer, directory, worker_count)
+    create_observer = partial(EntryTimer, directory, worker_count)
     with suppress(RunStoppedError):
         train_job(directory / "job.toml", directory / "run", create_observer=create_observer)
 
@@ -141,7 +144,7 @@ def run_benchmark():
         directory = Path(name)
         with generate_dataset(directory, worker_count=worker_count).open("a") as job_file:
             job_file.write('[model]\nkind = "mlp"\n')
-            job_file.write(f"[training]\nrounds = {MAX_VERSION_COUNT}\nlocal_steps = 8\n")
+            job_file.write(f"[training]\nrounds = {MAX_ENTRY_COUNT}\nlocal_steps = 8\n")
             for site in range(arguments.sites):
                 job_file.write(f'[[sites]]\nname = "site-{site}"\nworkers = {SITE_SIZE}\n')
         record = open_record(directory, worker_count)

@@ -16,8 +16,9 @@ import torch
 from examples.fraud_model import create_trainer
 from gradmesh.data.batch import Batch
 from gradmesh.data.encoding import CategoricalFeature, FeatureEncoding, NumericFeature
-from gradmesh.protocol import GradientTask
+from gradmesh.protocol import GradientTask, Step
 from gradmesh.training.config import ModelConfig, TrainingConfig
+from gradmesh.training.pytorch.flat_module import FlatModule
 from gradmesh.training.pytorch.gradients import GradientSum
 
 WARM_UP_ROUNDS = 3
@@ -66,20 +67,23 @@ def main():
     batches = create_batches(step_count, arguments.batch_size)
     source = SimpleNamespace(read_batch=lambda index: batches[index % step_count])
     trainer = create_trainer(ModelConfig(), ENCODING)
-    gradient_source = trainer.create_gradient_source(source, 1.0, TrainingConfig())
-    model = trainer.create_parameters(0)
+    learner = trainer.create_learner(source, 1.0, TrainingConfig())
     durations = defaultdict(list)
-    run_round = time_calls(gradient_source.compute_gradient, durations["whole round"])
-    with patch.multiple(
-        GradientSum,
-        __init__=time_calls(GradientSum.__init__, durations["copy to the device"]),
-        compute_mean=time_calls(GradientSum.compute_mean, durations["copy to the host"]),
+    compute_gradient = time_calls(learner.compute_gradient, durations["gradient, with its copy"])
+    copy_gradient = time_calls(GradientSum.compute_mean, durations["copy to the host"])
+    apply_step = time_calls(learner.apply_step, durations["step, with its copy"])
+    copy_mean = time_calls(FlatModule.convert_vector, durations["copy to the device"])
+    with (
+        patch.object(GradientSum, "compute_mean", copy_gradient),
+        patch.object(FlatModule, "convert_vector", copy_mean),
     ):
         for index in range(WARM_UP_ROUNDS + ROUND_COUNT):
-            run_round(GradientTask(model, index * step_count, step_count, index))
-    total, *copies = durations.values()
-    durations["one minibatch"] = (np.array(total) - np.sum(copies, axis=0)) / step_count
-    print(f"{torch.cuda.get_device_name()}, {len(model):,} parameters, {step_count} minibatches")
+            gradient = compute_gradient(GradientTask(index * step_count, step_count, index))
+            apply_step(Step(gradient.values, index, 0, gradient.usage, gradient.hyperparameters))
+    total, copy, *_ = durations.values()
+    durations["one minibatch"] = np.subtract(total, copy) / step_count
+    size = trainer.layout.parameter_count
+    print(f"{torch.cuda.get_device_name()}, {size:,} parameters, {step_count} minibatches")
     for name, values in durations.items():
         values = [1000 * value for value in values[WARM_UP_ROUNDS:]]
         print(f"{name}: {statistics.median(values):.2f} ms ({min(values):.2f}-{max(values):.2f})")

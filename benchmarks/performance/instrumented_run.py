@@ -16,6 +16,7 @@ from gradmesh.data.synthetic import generate_dataset
 from gradmesh.launcher.launcher import FaultInjector, Launcher, LaunchListener
 from gradmesh.launcher.processes import WorkerProcesses
 from gradmesh.launcher.run_setup import open_run
+from gradmesh.storage.disk import DirectoryDisk
 from gradmesh.training.layout import ParameterLayout, TensorSpec
 from gradmesh.transport.connection import Connection
 from gradmesh.transport.endpoint import Endpoint
@@ -66,16 +67,17 @@ class Probe(Observer):
 
         return count_and_call
 
-    def observe_write(self, record, is_checkpoint):
-        self._totals["checkpoint_count"] += is_checkpoint
+    def count_written_bytes(self, byte_count):
+        self._totals["written_bytes"] += byte_count
 
     def run_computation(self, action):
         totals, started_at, started_cpu = self._totals, time.monotonic(), time.thread_time()
         result = action.run()
-        if action.queue == "gradients" and self._speed < 1:
+        if action.step_count and self._speed < 1:
             time.sleep((time.monotonic() - started_at) * (1 / self._speed - 1))
-        totals[f"{action.queue}_seconds"] += time.monotonic() - started_at
-        totals[f"{action.queue}_cpu_seconds"] += time.thread_time() - started_cpu
+        kind = "gradients" if action.step_count else action.queue
+        totals[f"{kind}_seconds"] += time.monotonic() - started_at
+        totals[f"{kind}_cpu_seconds"] += time.thread_time() - started_cpu
         return result
 
     def record_round(self, round_count, step_count):
@@ -102,9 +104,13 @@ def create_driver_type(link_mbit):
     class ProbedDriver(WorkerDriver):
         def __init__(self, components):
             probe = components.observer
-            log = components.commit_log
-            log.append = probe.count_bytes("written_bytes", log.append)
-            log.write_checkpoint = probe.count_bytes("written_bytes", log.write_checkpoint)
+            write_file = DirectoryDisk.write
+
+            def count_and_write(disk, name, offset, *chunks):
+                probe.count_written_bytes(sum(map(len, chunks)))
+                write_file(disk, name, offset, *chunks)
+
+            DirectoryDisk.write = count_and_write
             super().__init__(components)
             self.run_computation = probe.run_computation
 
@@ -122,10 +128,8 @@ def create_driver_type(link_mbit):
 
         def _report_progress(self):
             super()._report_progress()
-            components, version = self.components, self.components.core.relay.version
-            components.observer.record_round(
-                version.id.number, version.get_step_index(components.index)
-            )
+            node, plan = self.components.node, self.components.node.state.plan
+            self.components.observer.record_round(plan.round, plan.get_cursor(node.index))
 
     return ProbedDriver
 

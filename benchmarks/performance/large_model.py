@@ -19,8 +19,7 @@ from benchmarks.performance.instrumented_run import (
     run_job,
     sum_increase,
 )
-from gradmesh.client.report import create_report, evaluate_holdout
-from gradmesh.client.states import read_durable_states
+from gradmesh.client.report import create_run_report, evaluate_holdout
 from gradmesh.provisioning.kit import load_kit
 
 EXAMPLE = Path(__file__).parents[2] / "examples" / "fraud_model.py"
@@ -109,7 +108,7 @@ def main():
         print(f"exit: {time.monotonic() - last_round_at:.1f} s")
         print_rounds(samples[:fast_count], killed_at)
         kit = load_kit(run.kits_directory)
-        report, trained = create_report(*read_durable_states(run, kit))
+        report, trained = create_run_report(run, kit)
         print(f"audit: {report.audit.verdict}, repeated rounds: {report.extension_rounds}")
         if arguments.pytorch:
             metrics = evaluate_holdout(

@@ -15,7 +15,7 @@ from gradmesh.provisioning.manifest import Manifest
 from gradmesh.provisioning.preflight import check_job
 from gradmesh.training.config import ModelConfig, TrainingConfig
 from gradmesh.training.factory import create_trainer
-from gradmesh.training.learner import create_gradient_source
+from gradmesh.training.learner import create_learner
 from gradmesh.worker.job_worker import limit_threads
 
 # The model and the batch size of each case.
@@ -35,12 +35,10 @@ def measure_step_seconds(
     encoding, training = manifest.encoding, TrainingConfig(batch_size=batch_size)
     trainer = create_trainer(model_config, encoding)
     sampler = ShardSampler(shard, encoding, batch_size, seed=0)
-    source = create_gradient_source(trainer, sampler, 1.0, training)
-    model, step_count, start = trainer.create_parameters(0), 0, time.thread_time()
+    learner = create_learner(trainer, sampler, 1.0, training)
+    step_count, start = 0, time.thread_time()
     while (elapsed := time.thread_time() - start) < seconds:
-        gradient = source.compute_gradient(
-            GradientTask(model, step_count, training.min_local_steps, 0)
-        )
+        gradient = learner.compute_gradient(GradientTask(step_count, training.min_local_steps, 0))
         assert np.isfinite(gradient.loss)
         step_count = gradient.next_step_index
     return elapsed / step_count

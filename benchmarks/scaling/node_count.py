@@ -10,12 +10,11 @@ import numpy as np
 from benchmarks.scaling.simulations import (
     LOCAL_STEPS,
     TOPOLOGIES,
+    SourceLearner,
     create_parser,
     run_cases,
     train_model,
 )
-from gradmesh.optimizers import create_root_optimizer
-from gradmesh.protocol import Gradient
 from gradmesh.provisioning.tree_layout import compute_effective_node_count
 from gradmesh.training.config import TrainingConfig
 from gradmesh.training.layout import ParameterLayout, TensorSpec
@@ -30,9 +29,9 @@ class NoisySource:
     def __init__(self, index):
         self._generator = np.random.default_rng(index)
 
-    def compute_gradient(self, task):
-        noise = self._generator.standard_normal(DIMENSION, np.float32) / task.step_count**0.5
-        return Gradient(task.model + noise, 1.0, task.step_index + task.step_count)
+    def compute_values(self, model, step_count):
+        noise = self._generator.standard_normal(DIMENSION, np.float32) / step_count**0.5
+        return model + noise
 
 
 def measure_node_counts(topology, worker_count, rounds):
@@ -42,15 +41,15 @@ def measure_node_counts(topology, worker_count, rounds):
     layout = ParameterLayout([TensorSpec("values", (DIMENSION,))])
 
     def create_learner(index):
-        return NoisySource(index), create_root_optimizer(layout, config)
+        return SourceLearner(layout, config, NoisySource(index))
 
-    version = train_model(topology, worker_count, rounds, DIMENSION, create_learner)
-    step_counts = np.array([version.get_step_index(index) for index in range(worker_count)])
+    model, plan = train_model(topology, worker_count, rounds, DIMENSION, create_learner)
+    step_counts = np.array([plan.get_cursor(index) for index in range(worker_count)])
     # The stationary variance of one worker's model.
     single_variance = LEARNING_RATE / (2 - LEARNING_RATE) / LOCAL_STEPS
     return (
         compute_effective_node_count([1.0] * worker_count, step_counts / step_counts.max()),
-        single_variance / np.mean(np.square(version.state.model)),
+        single_variance / np.mean(np.square(model)),
     )
 
 

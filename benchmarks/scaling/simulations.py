@@ -6,7 +6,8 @@ from concurrent.futures import ProcessPoolExecutor
 import numpy as np
 from threadpoolctl import threadpool_limits
 
-from gradmesh.protocol import ProtocolSettings
+from gradmesh.optimizers import Optimizer
+from gradmesh.protocol import Gradient, ProtocolSettings
 from gradmesh.simulation.faults import FaultPlan, Slow
 from gradmesh.simulation.scenario import Scenario
 from gradmesh.simulation.simulator import Simulator
@@ -24,7 +25,22 @@ TOPOLOGIES = {
 }
 
 
+class SourceLearner(Optimizer):
+    """`source.compute_values` gets the model and the number of minibatches."""
+
+    def __init__(self, layout, config, source):
+        super().__init__(layout, config, np.zeros(layout.parameter_count, np.float32))
+        self._source = source
+
+    def compute_gradient(self, task):
+        values = self._source.compute_values(self.get_parameters(), task.step_count)
+        return Gradient(
+            values, 1.0, task.step_index + task.step_count, rate=self.get_rate(task.position)
+        )
+
+
 def train_model(topology, worker_count, rounds, dimension, create_learner):
+    """Return the final model and plan."""
     dials, has_outbound_only = TOPOLOGIES[topology]
     sizes = [len(part) for part in np.array_split(range(worker_count), SITE_COUNT)]
     outbound_only = range(1, worker_count, 2) if has_outbound_only else ()
@@ -38,7 +54,7 @@ def train_model(topology, worker_count, rounds, dimension, create_learner):
     )
     simulator = Simulator(scenario)
     simulator.run_until_finished()
-    return simulator.read_states()[0].version
+    return simulator.get_final_models()[0], simulator.workers[0].read_state().head.plan
 
 
 def run_cases(function, names, arguments):

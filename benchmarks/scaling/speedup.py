@@ -17,13 +17,12 @@ from benchmarks.scaling.simulations import (
     LOCAL_STEPS,
     SITE_COUNT,
     SITES,
+    SourceLearner,
     create_parser,
     run_cases,
     train_model,
 )
-from gradmesh.optimizers import create_root_optimizer
 from gradmesh.optimizers.schedule import compute_learning_rate
-from gradmesh.protocol import Gradient, GradientTask
 from gradmesh.training.config import TrainingConfig
 from gradmesh.training.layout import ParameterLayout, TensorSpec
 from gradmesh.training.objective import compute_probabilities
@@ -52,26 +51,26 @@ class FreshRows:
         features += self._mean
         return features
 
-    def compute_gradient(self, task):
+    def compute_values(self, model, step_count):
         """The vector has one model for each learning rate, whose gradient includes that rate."""
-        features = self.sample_features(BATCH_SIZE * task.step_count)
+        features = self.sample_features(BATCH_SIZE * step_count)
         labels = self._rng.random(len(features)) < compute_probabilities(
             features @ self.true_weights
         )
-        residuals = compute_probabilities(task.model.reshape(MODEL_SHAPE) @ features.T) - labels
+        residuals = compute_probabilities(model.reshape(MODEL_SHAPE) @ features.T) - labels
         values = RATE_COLUMN * (residuals @ features) / len(features)
-        return Gradient(values.astype(np.float32).ravel(), 1.0, task.step_index + task.step_count)
+        return values.astype(np.float32).ravel()
 
 
 def train_on_trees(sources, config):
     layout = ParameterLayout([TensorSpec("models", MODEL_SHAPE)])
 
     def create_learner(index):
-        return sources[index], create_root_optimizer(layout, config)
+        return SourceLearner(layout, config, sources[index])
 
-    return train_model(
-        "open", len(sources), config.rounds, layout.parameter_count, create_learner
-    ).state.model
+    return train_model("open", len(sources), config.rounds, layout.parameter_count, create_learner)[
+        0
+    ]
 
 
 def train_on_hubs(sources, config):
@@ -89,8 +88,7 @@ def train_on_hubs(sources, config):
         )
         trackers -= gradients
         for index, source in enumerate(sources):
-            task = GradientTask(models[index], 0, LOCAL_STEPS, position)
-            gradients[index] = source.compute_gradient(task).values
+            gradients[index] = source.compute_values(models[index], LOCAL_STEPS)
         trackers += gradients
         models -= compute_learning_rate(config, position) * trackers / np.maximum(weights, 1)
         models = (models + models[peers]) / 2

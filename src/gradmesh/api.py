@@ -9,7 +9,7 @@ from typing import Any, TypeVar
 
 from numpy.typing import NDArray
 
-from gradmesh.client import audit, export, kit_check, members, speedup, status, stop
+from gradmesh.client import audit, checkpoints, export, kit_check, members, speedup, status, stop
 from gradmesh.client.html_report import page
 from gradmesh.data import reader, synthetic
 from gradmesh.launcher import train
@@ -79,12 +79,14 @@ evaluate_files = _accept_strings(evaluation.evaluate_files)
 export_model = _accept_strings(export.export_model)
 generate_dataset = _accept_strings(synthetic.generate_dataset)
 get_job_status = _accept_strings(status.get_job_status)
+list_checkpoints = _accept_strings(checkpoints.list_checkpoints)
 measure_run_weights = _accept_strings(speedup.measure_run_weights)
 merge_histogram_files = _accept_strings(evaluation.merge_histogram_files)
 predict_file = _accept_strings(scoring.predict_file)
 provision_job = _accept_strings(provision.provision_job)
 remove_member = _deliver_afterward(members.remove_member)
 renew_certificates = _accept_strings(members.renew_certificates)
+restore_checkpoint = _deliver_afterward(members.restore_checkpoint)
 run_worker = _accept_strings(kit_worker.run_kit_worker)
 simulate_job = _accept_strings(simulation.simulate_job)
 stop_job = _accept_strings(stop.stop_job)

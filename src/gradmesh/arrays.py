@@ -21,8 +21,3 @@ BLOCK_SIZE = 64
 def view_bytes(array: NDArray[Any]) -> memoryview:
     """Return the bytes of a contiguous array without a copy."""
     return array.view(np.uint8).data
-
-
-def append_flag_block(vector: FloatVector) -> FloatVector:
-    """Append one zero, in a block of its own."""
-    return np.pad(vector, (0, -len(vector) % BLOCK_SIZE + 1))

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from gradmesh.config_file import convert_document, read_toml
 from gradmesh.data.config import DataConfig
 from gradmesh.errors import InputError
+from gradmesh.optimizers.schedule import sample_schedule_factors
 from gradmesh.protocol import (
     InfluenceConfig,
     NetworkConfig,
@@ -57,12 +58,14 @@ class Job(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     sites: tuple[SiteConfig, ...] = ()
 
     def create_protocol_settings(self) -> ProtocolSettings:
+        has_custom_loss = self.model.factory is not None or self.model.kind == "external"
         return ProtocolSettings(
             rounds=self.training.rounds,
             local_steps=self.training.min_local_steps,
             validation_rounds=self.training.validation_rounds,
             validation_warmup_rounds=self.training.validation_warmup_rounds,
-            has_custom_loss=self.model.factory is not None or self.model.kind == "external",
+            has_unbounded_gradients=has_custom_loss or not self.data.standardize,
+            rate_factors=() if has_custom_loss else sample_schedule_factors(self.training),
             seed=self.training.seed,
             network=self.network,
             tracking=self.tracking,

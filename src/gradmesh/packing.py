@@ -5,8 +5,6 @@ its stored length and its bytes, which are in the encoding of `kernels.zeros` if
 """
 
 import struct
-from collections.abc import Sequence
-from typing import overload
 
 from gradmesh.arrays import Buffer
 from gradmesh.buffers import allocate_bytes
@@ -68,22 +66,3 @@ def _unpack_sections(view: memoryview, max_bytes: int | None) -> Buffer:
             unpack_words(remaining[:length], stored[:bitmap_length], stored[bitmap_length:])
         view, remaining = view[stored_length:], remaining[length:]
     return output.toreadonly()
-
-
-class UnpackedRecords(Sequence[Buffer]):
-    """Unpacks a log record when it is read, so that one is in memory at a time."""
-
-    def __init__(self, records: Sequence[Buffer]) -> None:
-        self._records = records
-
-    def __len__(self) -> int:
-        return len(self._records)
-
-    @overload
-    def __getitem__(self, index: int) -> Buffer: ...
-    @overload
-    def __getitem__(self, index: slice) -> Sequence[Buffer]: ...
-    def __getitem__(self, index: int | slice) -> Buffer | Sequence[Buffer]:
-        if isinstance(index, slice):
-            return UnpackedRecords(self._records[index])
-        return unpack_payload(self._records[index])

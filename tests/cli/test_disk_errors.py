@@ -18,7 +18,6 @@ from gradmesh.storage.disk import DirectoryDisk
 from gradmesh.storage.files import sync_directory, write_atomically
 from gradmesh.worker.event_log import EventLog, read_event_messages
 from gradmesh.worker.kit_amendments import KitAmendmentWriter
-from gradmesh.worker.persistence import report_disk_errors
 from tests.provisioning.test_deployment import start_worker
 from tests.worker.jobs import provision_weight_job
 
@@ -62,7 +61,7 @@ def test_a_worker_that_cannot_write_its_error_records_its_exit_code(tmp_path, mo
     assert run.process_table.rows[0]["exit_code"] == 1
 
 
-@pytest.mark.parametrize("name", ["commits-0.log", "events.jsonl", "shard-identity.json"])
+@pytest.mark.parametrize("name", ["commits-0000000000.log", "events.jsonl", "shard-identity.json"])
 def test_a_failed_read_names_the_file(workspace, name):
     provision_weight_job(workspace, 1, 20)
     Path("state/0").mkdir(parents=True)
@@ -74,15 +73,14 @@ def test_a_failed_read_names_the_file(workspace, name):
     assert f"state/0/{name}: Input/output error" in message
 
 
-@pytest.mark.parametrize("function_name", ["pwritev", "ftruncate", "fdatasync"])
+@pytest.mark.parametrize("function_name", ["pwritev", "fdatasync"])
 def test_a_failed_commit_names_the_file(tmp_path, monkeypatch, function_name):
     with closing(DirectoryDisk(tmp_path)) as disk:
         monkeypatch.setattr(os, function_name, lambda *_: raise_error(None))
-        with pytest.raises(GradmeshError) as error, report_disk_errors(0):
-            disk.write("commits-0.log", 0, b"record")
-            disk.truncate("commits-0.log", 1)
-            disk.sync("commits-0.log")
-    assert str(tmp_path / "commits-0.log") in str(error.value)
+        with pytest.raises(OSError) as error:
+            disk.write("commits-0000000000.log", 0, b"record")
+            disk.sync("commits-0000000000.log")
+    assert str(tmp_path / "commits-0000000000.log") in str(error.value)
 
 
 def test_a_failed_directory_sync_names_the_directory(tmp_path, monkeypatch):

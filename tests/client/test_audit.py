@@ -9,7 +9,7 @@ from gradmesh.client import audit
 from gradmesh.protocol import AuditVerdict, Finding, create_status
 from gradmesh.simulation.weight_test import create_topology
 from tests.monitoring.fixtures import create_manifest
-from tests.protocol.cluster import create_simulator, list_cores, run_to_position
+from tests.protocol.cluster import create_simulator, list_nodes, run_to_position
 
 WORKER_COUNT = 5
 KIT = SimpleNamespace(manifest=create_manifest({"default": WORKER_COUNT}), signed_amendments=())
@@ -20,15 +20,14 @@ def statuses():
     """The statuses of 20 workers in training, without and with an alarm."""
     simulator = create_simulator(create_topology([20]))
     run_to_position(simulator, 10)
-    healthy = {core.index: create_status(core) for core in list_cores(simulator)}
+    healthy = {node.index: create_status(node) for node in list_nodes(simulator)}
     return SimpleNamespace(healthy=healthy, broken=set_verdict(healthy, healthy, "failed"))
 
 
 def audit_statuses(monkeypatch, statuses, sample_size=5):
     """Worker 0 is in the sample that the audit asks first."""
     answers = [
-        SimpleNamespace(status=status, amendment_digests=b"", neighbor_findings=())
-        for status in statuses.values()
+        SimpleNamespace(status=status, amendment_digests=b"") for status in statuses.values()
     ]
     cluster = SimpleNamespace(
         run=None,

@@ -158,7 +158,7 @@ def test_an_allowance_reaches_every_worker_and_can_be_lowered(workspace):
     kits = provision_kits(workspace, 2, outbound_only=[1])
     workers = start_workers(workspace, 2)
     workspace.run("members", "allow", "kits", 1, 4)
-    wait_until(lambda: read_durable_state(workspace.path / "state/1").amendments)
+    wait_until(lambda: read_durable_state(workspace.path / "state/1").hard_state.amendments)
     assert [worker.index for worker in workspace.get_workers("kits")] == [0, 1]
     for worker in workers:
         worker.terminate()

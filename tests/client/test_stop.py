@@ -15,9 +15,9 @@ import gradmesh
 from gradmesh.client import queries
 from gradmesh.client.stop import stop_job
 from gradmesh.errors import GradmeshError
+from gradmesh.provisioning.kit import MANIFEST_FILE_NAME
 from gradmesh.storage.disk import DirectoryDisk
 from gradmesh.storage.lock import LOCK_FILE_NAME
-from gradmesh.storage.segments import FILE_NAMES
 from gradmesh.transport.errors import LinkError, LinkTimeoutError
 
 QUERY_LOCK = """
@@ -30,7 +30,7 @@ print(is_directory_locked(pathlib.Path(sys.argv[1])))
 @pytest.fixture
 def state_directory(tmp_path, monkeypatch):
     monkeypatch.setattr(os, "kill", lambda pid, _: pytest.fail(f"a signal was sent to {pid}"))
-    (tmp_path / FILE_NAMES[0]).touch()
+    (tmp_path / MANIFEST_FILE_NAME).touch()
     return tmp_path
 
 

@@ -1,13 +1,21 @@
 """Extracts the job of a release. Its `states.json` has what the release read from its logs."""
 
 import json
+import struct
 import tarfile
 from base64 import b64decode
 from pathlib import Path
 
+import msgspec
 import numpy as np
+from xxhash import xxh3_64_intdigest
 
-from gradmesh.client.states import read_durable_state, read_progress
+from gradmesh.client.states import read_durable_state, read_progress, read_state_directory
+from gradmesh.migration.commit_files import CommitFiles
+from gradmesh.migration.context import JobContext
+from gradmesh.migration.verification import attach_start_checkpoint
+from gradmesh.provisioning.kit import read_manifest, read_membership
+from gradmesh.storage.disk import DirectoryReader
 
 RELEASES_DIRECTORY = Path(__file__).with_name("releases")
 RELEASES = sorted(path.name.removesuffix(".tar.xz") for path in RELEASES_DIRECTORY.iterdir())
@@ -40,34 +48,57 @@ def compare_states():
     return {Path(path): state["progress"] for path, state in states.items()}
 
 
+def read_start(path):
+    """Return the state of a directory, and its start checkpoint if its log has no entry."""
+    return read_state_directory(Path(path), attach_start_checkpoint)
+
+
+def create_context(path):
+    manifest = read_manifest(Path(path))
+    membership = read_membership(Path(path), read_start(path)[0].hard_state.amendments)
+    return JobContext(manifest, manifest.create_protocol_settings(), membership)
+
+
 def assert_state(path, expected):
-    state, progress = read_durable_state(path), read_progress(path)
-    assert state.owner.job_id == expected["job_id"]
-    assert list(state.amendments) == list(map(b64decode, expected["signed_amendments"]))
-    models = state.version.state.model.tolist(), expected["model"]
+    (state, checkpoint), progress = read_start(path), read_progress(path)
+    assert state.hard_state.owner.job_id == expected["job_id"]
+    assert list(state.hard_state.amendments) == list(map(b64decode, expected["signed_amendments"]))
+    models = checkpoint.learner_state.parameters.tolist(), expected["model"]
     np.testing.assert_array_equal(*(np.trim_zeros(model, "b") for model in models))
-    for key in ("round", "step_index", "is_finished"):
+    # The old release showed only the round of the stored model, and not the synced one.
+    assert progress.round >= expected["progress"]["round"]
+    for key in ("step_index", "is_finished"):
         assert getattr(progress, key) == expected["progress"][key]
 
 
-def assert_resumed(progresses, *, rewinds_data=False):
-    """A job that had started anew would have applied a total in each of its versions."""
+def assert_resumed(progresses):
+    """A job that had started anew would have a total in each of its rounds."""
     digests = set()
     for path, before in progresses.items():
         state, after = read_durable_state(path), read_progress(path)
-        total_count = state.version.state.tally["total_count"][state.owner.index]
+        total_count = state.head.ledger.workers["total_count"][state.hard_state.owner.index]
         assert after.is_finished and after.round >= before["round"]
-        assert 0 < total_count <= state.version.id.number - before["model_round"]
-        progress = state.version.header.progress
-        if rewinds_data:
-            # The rollback to the initial model rewinds the data positions to 0.
-            assert progress.repeated_rounds > 0
-            assert progress.position <= after.step_index < before["step_index"] + total_count
-        else:
-            assert after.step_index >= before["step_index"] + total_count - progress.repeated_rounds
-        digests.add(state.version.state.model_digest)
+        assert 0 < total_count <= after.round - before["round"] + 2
+        assert after.step_index >= before["step_index"] + total_count - 2
+        digests.add(state.committed.plan.list_certified_checkpoints()[-1].digest)
     assert len(digests) == 1
 
 
-def read_files(directory, pattern="commits-*.log"):
+def replace_gossip_state(path, model, **progress):
+    """Append a commit with `model` and `progress` to a gossip log."""
+    first, *records = CommitFiles(DirectoryReader(path)).iterate_records()
+    fields = msgspec.msgpack.decode(first)
+    progress = (
+        msgspec.msgpack.decode(records[-1])[0] if records else fields["progress"]
+    ) | progress
+    record = msgspec.msgpack.encode([progress, [], np.array(model, fields["dtype"]).tobytes()])
+    files = {file.read_bytes()[16:24][::-1]: file for file in path.glob("commits-?.log")}
+    content, checksum = files[max(files)].read_bytes()[:64], int.from_bytes(max(files))
+    for payload in (first, *records, record):
+        checksum = xxh3_64_intdigest(payload, checksum)
+        content += struct.pack("<QQ", len(payload), checksum) + payload
+    files[max(files)].write_bytes(content)
+
+
+def read_files(directory, pattern="commits-?.log"):
     return {path: path.read_bytes() for path in Path(directory).rglob(pattern)}

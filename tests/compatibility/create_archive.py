@@ -2,8 +2,8 @@
 
 Run it once for each release: python -m tests.compatibility.create_archive releases/VERSION.tar.xz
 
-The archive has the private keys of its own loopback jobs, which protect nothing. That of 0.3.0
-has further jobs of the gossip engine, and the script that wrote them.
+The archive has the private keys of its own loopback jobs, which protect nothing. Those of 0.3.0
+and 0.5.0 have further jobs, and the scripts that wrote them.
 """
 
 import json
@@ -20,6 +20,7 @@ from pathlib import Path
 import msgspec
 import pyarrow.parquet
 
+from gradmesh.client.export import export_model
 from gradmesh.client.run_directory import RunDirectory
 from gradmesh.client.states import read_durable_state, read_progress
 from gradmesh.launcher.run_setup import open_run
@@ -92,7 +93,7 @@ def finish_copy(workspace):
 
 
 def write_defended_run(workspace):
-    """Twenty workers, so versions are co-signed. One copy is stopped, and one is finished."""
+    """Twenty workers, so entries are co-signed. One copy is stopped, and one is finished."""
     workspace.create_weight_job([20] * 20, rounds=400)
     workspace.set_step_seconds(HOLD_SECONDS)
     stop_run(workspace, start_run(workspace), 150)
@@ -119,13 +120,15 @@ def write_absence_run(workspace):
 
 
 def describe_state(path):
-    state = read_durable_state(path)
+    hard_state = read_durable_state(path).hard_state
+    with tempfile.TemporaryDirectory() as directory:
+        model = export_model(path, Path(directory, "model.safetensors")).model
     progress = msgspec.to_builtins(read_progress(path)) | {"model_round": 0}
     return {
-        "job_id": state.owner.job_id,
+        "job_id": hard_state.owner.job_id,
         "progress": progress,
-        "model": state.version.state.model.tolist(),
-        "signed_amendments": msgspec.to_builtins(state.amendments),
+        "model": model.tolist(),
+        "signed_amendments": msgspec.to_builtins(hard_state.amendments),
     }
 
 
@@ -148,7 +151,7 @@ def create_archive(archive_path):
                 finally:
                     workspace.kill_everything()
                     workspace.close()
-                paths = [path.parent for path in Path().rglob("commits-0.log")]
+                paths = {path.parent for path in Path().rglob("checkpoint-*")}
                 states = {str(path): describe_state(path) for path in paths}
                 workspace.write_file("states.json", json.dumps(states))
                 archive.add(".", write_files.__name__.removeprefix("write_"))

@@ -33,8 +33,9 @@ def test_a_model_and_an_export_of_its_log_score_as_they_did(workspace, release):
         gradmesh.predict_file(f"{name}.safetensors", "holdout.parquet", "new.parquet")
         assert_equal_scores()
     metadata = workspace.read_metadata("new.safetensors")
-    key, weights = ("round", "{}") if release in GOSSIP_RELEASES else ("position", '{"0":1.0}')
-    assert (int(metadata["round"]), metadata["applied_weights"]) == (progress[key], weights)
+    assert int(metadata["round"]) == progress["round" if release in GOSSIP_RELEASES else "position"]
+    assert metadata["applied_weights"] == '{"0":1.0}'
+    assert metadata.get("has_unverified_weights") == (None if release == "0.5.0" else "true")
     merged = gradmesh.merge_histogram_files(["histogram.json"])
     assert merged.log_loss == pytest.approx(expected["log_loss"])
 
@@ -70,17 +71,15 @@ def test_commands_read_a_stopped_run_without_changing_it(workspace, release, nam
 
     for worker in status.workers:
         stored_round = progresses[Path(f"run/workers/{worker.index}")]["round"]
-        assert (worker.round, worker.state, worker.applied_weight) == (
-            stored_round,
-            "stopped",
-            None,
-        )
-    assert (audit.verdict, audit.relative_error, audit.applied_weights) == ("passed", None, {})
+        assert (worker.round, worker.state) == (stored_round, "stopped")
+    assert (audit.verdict, audit.relative_error) == ("passed", None)
+    assert audit.has_unverified_weights
     metadata = workspace.read_metadata("model.safetensors")
     assert int(metadata["round"]) >= np.median([worker.round for worker in status.workers])
-    # `amended_run` has removed worker 0 and added worker 4, and has not yet trained again.
-    expected = "[0,4]" if name == "amended_run" else "[]"
-    assert (metadata["is_final"], metadata["missing_workers"]) == ("false", expected)
+    # `amended_run` has removed worker 0 and added worker 4.
+    assert metadata["is_final"] == "false"
+    assert metadata["missing_workers"] == ("[4]" if name == "amended_run" else "[]")
+    assert list(json.loads(metadata["removed_workers"])) == (["0"] if name == "amended_run" else [])
     assert read_files("run") == logs
 
 

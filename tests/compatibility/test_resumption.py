@@ -1,6 +1,7 @@
 """Jobs that earlier releases stopped resume from their models, and end with the right result."""
 
 import json
+import runpy
 import shutil
 import subprocess
 import sys
@@ -15,14 +16,15 @@ import gradmesh
 from gradmesh.client.states import read_durable_state
 from gradmesh.monitoring.history import read_history
 from gradmesh.provisioning.kit import load_kit
+from gradmesh.storage.counter import get_counter_path
 from gradmesh.transport.certificates import Authority, sign_bytes
+from gradmesh.worker.event_log import read_event_messages
 from tests.compatibility.archives import (
-    GOSSIP_RELEASES,
     RELEASES,
     assert_resumed,
-    compare_states,
     extract_job,
     read_files,
+    replace_gossip_state,
 )
 from tests.workspace import TIMEOUT_SECONDS, TRAIN
 
@@ -50,25 +52,33 @@ def test_an_amended_run_resumes_and_no_round_falls(workspace, release):
             assert worker.round >= progresses[Path(f"run/workers/{worker.index}")]["round"]
     workspace.finish(launcher)
 
-    assert_resumed(progresses, rewinds_data=release not in GOSSIP_RELEASES)
+    assert_resumed(progresses)
     np.testing.assert_allclose(workspace.read_weights(), [0, 0.2, 0.2, 0.2, 0.4], atol=0.004)
 
 
 @pytest.mark.parametrize("release", ["0.1.0", "0.3.0"])
-def test_a_run_with_a_quarantined_worker_resumes_with_equal_weights(workspace, release):
+def test_a_quorum_resumes_without_the_models_of_a_quarantined_worker_and_a_forger(
+    workspace, release
+):
+    """Worker 7 also claims the newest model, which is far from the others'."""
     progresses = extract_job("attacked_run", release)
     workspace.set_step_seconds(0)
+    replace_gossip_state(Path("run/workers/7"), np.full(20, 5.0), round=245, model_round=245)
+    for index in range(20):
+        get_counter_path(load_kit(Path("run/kits")).manifest.job_id, index).unlink(missing_ok=True)
+    assert gradmesh.export_model("run", "model.safetensors").model.max() < 0.2
 
     workspace.run(*TRAIN)
 
     assert_resumed(progresses)
     np.testing.assert_allclose(workspace.read_weights(), 1 / 20, rtol=0.02)
+    assert "no label rates" in " ".join(read_event_messages(Path("run/workers/0"), "upgrade"))
 
 
 @pytest.mark.parametrize("release", RELEASES)
 def test_a_deployed_worker_resumes_from_its_kit(workspace, release):
     progresses = extract_job("deployed_worker", release)
-    job_id = load_kit(Path("kits")).manifest.job_id
+    job_id, logs = load_kit(Path("kits")).manifest.job_id, read_files("state")
     [address] = workspace.reserve_addresses(1)
     gradmesh.renew_certificates("kits")
 
@@ -81,10 +91,9 @@ def test_a_deployed_worker_resumes_from_its_kit(workspace, release):
     before = json.loads(Path("evaluation.json").read_text())
     after = gradmesh.evaluate_files("state/model.safetensors", "holdout.parquet")
     assert after.log_loss == pytest.approx(before["log_loss"], rel=0.3)
-    if release in GOSSIP_RELEASES:
-        for path in Path("state").glob("*.gossip"):
-            path.replace(path.with_suffix(""))
-        compare_states()
+    assert read_files("state") == logs
+    warnings = " ".join(read_event_messages(Path("state"), "upgrade"))
+    assert ("no optimizer state" in warnings) == (release != "0.5.0")
 
 
 def test_long_rounds_are_split_and_the_old_job_file_still_resumes_them(workspace):
@@ -114,9 +123,10 @@ def test_a_large_model_resumes_from_packed_deltas(workspace):
 
     for path, before in progresses.items():
         state = read_durable_state(path)
-        assert state.version.state.tally["total_count"].max() < 13 * 42
-        assert state.version.get_step_index(state.owner.index) > before["step_index"]
-        np.testing.assert_allclose(state.version.state.model[:3], [0.5, 0.5, 0], atol=0.1)
+        assert state.head.ledger.workers["total_count"].max() < 13 * 42
+        assert state.head.plan.get_cursor(int(path.name)) > before["step_index"]
+        model = gradmesh.export_model(path, "model.safetensors").model
+        np.testing.assert_allclose(model[:3], [0.5, 0.5, 0], atol=0.1)
 
 
 def test_a_run_resumes_with_an_empty_and_a_corrupt_disk(workspace):
@@ -128,7 +138,7 @@ def test_a_run_resumes_with_an_empty_and_a_corrupt_disk(workspace):
     report = workspace.run_json(*TRAIN)
 
     assert_resumed(progresses)
-    assert list(Path("run/workers/1").glob("*.corrupt"))
+    assert {finding["worker"] for finding in report["audit"]["findings"]} == {1}
     assert report["metrics"]["log_loss"] == pytest.approx(read_reference_loss(), rel=0.01)
 
 
@@ -174,6 +184,28 @@ def test_a_training_loop_resumes_with_the_length_of_its_scheduler(workspace):
 
     for process in processes:
         assert float(process.communicate(timeout=TIMEOUT_SECONDS)[0].split()[-1]) > 0.98
+    assert_resumed(progresses)
+
+
+def test_a_loop_with_adam_ends_as_plain_pytorch_does(workspace):
+    torch = pytest.importorskip("torch")
+    progresses = extract_job("own_loop", "0.5.0")
+    replace_addresses(Path("kits"), workspace.reserve_addresses(3))
+    commands = ([sys.executable, "own_loop.py", f"kits/worker-{i}", f"state-{i}"] for i in range(3))
+    processes = [subprocess.Popen(command, stdout=subprocess.PIPE) for command in commands]
+
+    program = runpy.run_path("own_loop.py")
+    model, adam, scheduler = program["create_program"]()
+    for _ in range(program["ROUNDS"]):
+        adam.zero_grad()
+        (sum(program["compute_loss"](model, index) for index in range(3)) / 3).backward()
+        adam.step()
+        scheduler.step()
+
+    expected = torch.nn.utils.parameters_to_vector(model.parameters()).tolist()
+    for process in processes:
+        actual = json.loads(process.communicate(timeout=TIMEOUT_SECONDS)[0])
+        np.testing.assert_allclose(actual, expected, atol=1e-4)
     assert_resumed(progresses)
 
 

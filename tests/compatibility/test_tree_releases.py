@@ -10,10 +10,11 @@ import safetensors.numpy
 
 import gradmesh
 from gradmesh.client.states import read_durable_state
+from gradmesh.worker.event_log import read_event_messages
 from tests.compatibility.archives import TREE_RELEASES, extract_job, read_files
 from tests.workspace import TRAIN
 
-pytestmark = pytest.mark.parametrize("release", TREE_RELEASES)
+for_each_release = pytest.mark.parametrize("release", TREE_RELEASES)
 
 
 def resume_run(workspace, name, release):
@@ -27,11 +28,13 @@ def resume_run(workspace, name, release):
     assert not list(Path("run").rglob("*.corrupt"))
     assert report["audit"]["findings"] == []
     for before, after in zip(stored_states, map(read_durable_state, paths), strict=True):
-        assert after.final and after.round >= before.round
-        assert after.version.id > before.version.id
+        assert after.committed.plan.is_final and after.published_round >= before.published_round
+        assert after.head.entry.index > before.head.entry.index
+    assert report["audit"]["has_unverified_weights"] == (release == "0.4.0")
     return report
 
 
+@for_each_release
 @pytest.mark.parametrize(
     "name", ["amended_run", "defended_run", "early_stopping_run", "absence_run"]
 )
@@ -50,6 +53,7 @@ def test_commands_read_an_unfinished_run_without_changing_it(workspace, release,
     assert read_files("run") == logs
 
 
+@for_each_release
 @pytest.mark.parametrize(("name", "worker_count"), [("defended_run", 20), ("absence_run", 4)])
 def test_a_run_resumes_and_ends_with_equal_weights(workspace, release, name, worker_count):
     resume_run(workspace, name, release)
@@ -57,6 +61,7 @@ def test_a_run_resumes_and_ends_with_equal_weights(workspace, release, name, wor
     np.testing.assert_allclose(workspace.read_weights(), 1 / worker_count, rtol=0.02)
 
 
+@for_each_release
 def test_early_stopping_keeps_the_best_round_from_before_the_stop(workspace, release):
     report = resume_run(workspace, "early_stopping_run", release)
 
@@ -64,6 +69,7 @@ def test_early_stopping_keeps_the_best_round_from_before_the_stop(workspace, rel
     assert report["metrics"]["log_loss"] < 1.05 * expected["metrics"]["log_loss"]
 
 
+@for_each_release
 @pytest.mark.parametrize("name", ["defended_run", "early_stopping_run"])
 def test_a_finished_run_gives_its_model_to_a_worker_without_a_disk(workspace, release, name):
     extract_job(name, release)
@@ -76,3 +82,43 @@ def test_a_finished_run_gives_its_model_to_a_worker_without_a_disk(workspace, re
     for directory in (".", "finished", "finished/workers/1"):
         actual = safetensors.numpy.load_file(f"{directory}/model.safetensors")
         np.testing.assert_equal(actual, expected)
+
+
+def test_a_pending_rollback_returns_to_the_savepoint(workspace):
+    report = resume_run(workspace, "absence_run", "0.5.0")
+
+    # The stored job has no gradient of worker 3 from position 71 to position 343.
+    [message] = read_event_messages(Path("run/workers/0"), "repeat")
+    assert message.endswith("its position is 71") and report["extension_rounds"] == 343 - 71
+
+
+def test_a_run_that_stopped_during_a_rollback_repeats_only_the_rest(workspace):
+    report = resume_run(workspace, "rollback_run", "0.5.0")
+
+    np.testing.assert_allclose(workspace.read_weights(), 1 / 4, rtol=0.02)
+    stored = json.loads(Path("states.json").read_text())["run/workers/0"]["progress"]
+    assert report["extension_rounds"] == stored["round"] - stored["position"] > 100
+
+
+def test_the_model_from_before_a_rollback_can_be_exported(workspace):
+    extract_job("rollback_run", "0.5.0")
+    directory = Path("run/workers/0/before-rollback")
+    for name in ("manifest.json", "authority.pem"):
+        shutil.copy(directory.with_name(name), directory)
+
+    trained = gradmesh.export_model(directory, "model.safetensors")
+
+    assert trained.position > 300 and trained.missing_workers == (3,)
+    np.testing.assert_allclose(trained.model, [1 / 3] * 3 + [0], atol=0.02)
+
+
+def test_adam_keeps_its_moments(workspace):
+    resume_run(workspace, "adam_run", "0.5.0")
+
+    actual, expected = (
+        np.concatenate(
+            list(safetensors.numpy.load_file(f"{name}/model.safetensors").values()), None
+        )
+        for name in ("run", "finished")
+    )
+    assert np.linalg.norm(actual - expected) < 0.005 * np.linalg.norm(expected)

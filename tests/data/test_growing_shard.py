@@ -357,3 +357,15 @@ def test_restart_takes_new_rows_if_the_recorded_files_have_none(open_shard, tmp_
     (tmp_path / "shard/invalid.csv").write_text("row,label\n3,maybe\n")
     for _ in range(2):
         assert read_rows(open_shard(5, replay_step_count=8), [5]).tolist() == [[1, 2]]
+
+
+def test_only_the_step_that_loses_a_file_reports_it(open_shard, write_file, tmp_path):
+    shard = open_shard()
+    write_file("shard/1.parquet", create_columns(1))
+    scan_twice(shard)
+    shard.read_batch(1)
+    (tmp_path / "shard/0.parquet").unlink()
+    scan_twice(shard)
+    shard.read_batch(2)
+    shard = open_shard(3)
+    assert [step for step in range(4) if shard.has_removed_files(range(step, step + 1))] == [2]

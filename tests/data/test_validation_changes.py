@@ -2,14 +2,10 @@
 
 import shutil
 from threading import Event
-from types import SimpleNamespace
 
 import numpy as np
 import pytest
 
-from gradmesh.protocol import GradientTask
-from gradmesh.training.config import TrainingConfig
-from gradmesh.training.learner import create_gradient_source
 from tests.data.splits import (
     IDENTITIES,
     apply_change,
@@ -153,21 +149,6 @@ def test_scan_selects_the_rows_before_training_uses_the_files(tmp_path, monkeypa
         assert len(worker.split.validation_rows.labels) == 100
         monkeypatch.delattr("gradmesh.data.validation.iterate_first_rows")
         assert len(apply_change(worker, 10)) == 200
-
-
-def test_validations_at_one_step_use_the_same_rows_while_files_arrive(tmp_path):
-    trainer = SimpleNamespace(compute_gradient=lambda model, batch: (0.0, model.copy()))
-    write_rows(tmp_path, "a.parquet", range(1000))
-    with open_worker(tmp_path, "number") as worker:
-        config, revisions = TrainingConfig(validation_fraction=0.1), []
-        source = create_gradient_source(trainer, worker.split, 1.0, config)
-        for index, step_index in enumerate([10, 10, 10, 20]):
-            write_rows(tmp_path, f"{index}.parquet", 1000 + 20 * index + np.arange(20))
-            worker.shard.scan_directory()
-            worker.shard.scan_directory()
-            task = GradientTask(np.zeros(1, np.float32), step_index, 1, 20, needs_validation=True)
-            revisions.append(source.compute_gradient(task).validation_revision)
-    assert revisions[0] == revisions[1] == revisions[2] != revisions[3]
 
 
 def test_rollback_does_not_wait_for_the_selection_of_a_scan(tmp_path):

@@ -70,9 +70,6 @@ def test_damaged_shares_are_refused_as_the_reference_refuses_them(dtype, mantiss
 def test_float_kernels_match(dtype, size):
     first = create_vector(size, dtype)
     assert vectors.compute_magnitude(first) == np.abs(first).max()
-    balance = np.arange(size + 64 - size % 64) * 12345
-    expected = (balance[:size] / shares.FIXED_POINT_SCALE).astype(dtype)
-    assert np.array_equal(shares.convert_balance(balance, first), expected)
 
 
 @pytest.mark.parametrize("value", [np.nan, -np.nan, np.inf, -np.inf])
@@ -91,8 +88,6 @@ def test_skipping_zero_blocks_changes_no_result(dtype):
     expected = balance + shares.decode_share(share, 64_000)
     assert shares.add_share(balance, share) > 0
     assert np.array_equal(balance, expected)
-    converted = shares.convert_balance(balance, first.astype(dtype))
-    assert np.array_equal(converted, (balance / shares.FIXED_POINT_SCALE).astype(dtype))
 
 
 def test_wrong_sizes_and_types_are_refused(dtype):
@@ -102,7 +97,6 @@ def test_wrong_sizes_and_types_are_refused(dtype):
         lambda: vectors.compute_magnitude(values[::2]),
         lambda: shares.encode_share(values[:100], 8),
         lambda: shares.encode_share(values, 8, np.zeros(64, np.int64)),
-        lambda: shares.convert_balance(np.zeros(64, np.int64), values),
     ]:
         with pytest.raises((ValueError, TypeError), match=r"expected|argument|contiguous"):
             call()

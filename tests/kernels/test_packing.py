@@ -5,7 +5,7 @@ import pytest
 
 from gradmesh import packing
 from gradmesh.chunks import MIN_CHUNK_BYTES, Chunks
-from gradmesh.packing import UnpackedRecords, pack_payload, unpack_payload
+from gradmesh.packing import pack_payload, unpack_payload
 
 
 def create_buffer(density, length=MIN_CHUNK_BYTES + 37):
@@ -21,9 +21,6 @@ def test_sparse_buffers_shrink_and_are_restored(density):
     packed = bytes(pack_payload(payload))
     assert len(packed) < len(dense) + 2 * len(sparse) * (density + 0.03)
     assert unpack_payload(packed, len(payload)) == bytes(payload)
-    records = UnpackedRecords([b"\x90", packed])
-    assert list(records) == [b"\x90", bytes(payload)]
-    assert list(records[1:]) == [bytes(payload)]
 
 
 @pytest.mark.parametrize("payload", [bytes(99), Chunks([b"head", create_buffer(0.6)])])

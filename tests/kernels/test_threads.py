@@ -33,8 +33,6 @@ def test_shares_are_encoded_added_and_sketched(model):
     bit_length = shares.add_share(balance, share)
     assert np.array_equal(balance, expected)
     assert bit_length == int(np.maximum(balance, ~balance).max()).bit_length()
-    converted = shares.convert_balance(balance, values)
-    assert np.array_equal(converted, (balance / shares.FIXED_POINT_SCALE).astype(np.float32))
     sketch = sketches.sketch_share(share, PADDED_SIZE)
     assert sketch == sketches.compute_sketch(decoded)
     assert sketch.checksum == reference.compute_checksum(decoded)

@@ -1,19 +1,14 @@
 """A default job on real processes, with so few rows that the MLP overfits."""
 
 import json
-import shutil
 import subprocess
 import sys
 
 import pytest
 from safetensors import safe_open
 
-from gradmesh import export_model
-from gradmesh.client.states import read_durable_state
 from gradmesh.data.synthetic import generate_dataset
 from gradmesh.simulation import job_simulation as simulation
-from gradmesh.worker.furthest_state import get_position, retain_furthest_state
-from tests.workspace import TRAIN
 
 
 @pytest.fixture
@@ -46,17 +41,17 @@ def test_run_with_the_default_penalty_can_be_resumed(job_path):
 
 
 def test_job_with_a_fault_file_skips_no_round(job_path, monkeypatch):
-    create_report, version_counts = simulation.create_report, []
+    create_report, entry_counts = simulation.create_report, []
 
-    def record_version_count(states, *arguments):
-        version_counts.append(states[0].final.header.number)
+    def record_entry_count(states, *arguments):
+        entry_counts.append(states[0].head.entry.index)
         return create_report(states, *arguments)
 
-    monkeypatch.setattr(simulation, "create_report", record_version_count)
+    monkeypatch.setattr(simulation, "create_report", record_entry_count)
     job_path.write_text(f"{job_path.read_text()}[training]\nrounds = 400\nearly_stopping = true\n")
     (faults_path := job_path.with_name("faults.toml")).write_text("")
     reports = [simulation.simulate_job(job_path, path) for path in (None, faults_path)]
-    assert version_counts[0] < 300 < 400 <= version_counts[1]
+    assert entry_counts[0] < 300 < 400 <= entry_counts[1]
     assert reports[0].best_round == reports[1].best_round < 200
 
 
@@ -67,29 +62,3 @@ def test_worker_that_misses_the_best_round_does_not_make_the_model_overfit(job_p
     clean, faulty = (simulation.simulate_job(job_path, path) for path in (None, faults_path))
     assert faulty.audit.passed and faulty.extension_rounds and not faulty.missing_workers
     assert faulty.metrics.log_loss < 1.05 * clean.metrics.log_loss
-
-
-def test_export_during_a_repeat_has_the_best_discarded_version(workspace):
-    def train_until(round_number):
-        launcher = workspace.start(*TRAIN, "--faults", workspace.write_file("faults.toml", ""))
-        workspace.wait_for_round(round_number)
-        workspace.run("stop", "run")
-        workspace.finish(launcher, exit_code=1)
-        return read_durable_state(workspace.path / "run/workers/0")
-
-    def evaluate_export(name):
-        exported = export_model(workspace.path / name, workspace.path / "export.safetensors")
-        metrics = workspace.run_json("evaluate", "export.safetensors", "holdout.parquet")
-        return exported, metrics["log_loss"]
-
-    path = generate_dataset(workspace.path, worker_count=3, row_count=6000, positive_rate=0.2)
-    tables = '[model]\nkind = "mlp"\nl2 = 0\n[training]\nrounds = 10_000\nearly_stopping = true\n'
-    path.write_text(f"{path.read_text()}\n{tables}")
-    early_state = train_until(1)
-    shutil.copytree(workspace.path / "run/workers/0", workspace.path / "repeating")
-    late_state = train_until(get_position(early_state) + 400)
-    retain_furthest_state(workspace.path / "repeating", late_state)
-
-    (newest, newest_loss), (best, best_loss) = map(evaluate_export, ("run", "repeating"))
-    assert best_loss < 0.75 * newest_loss and not best.missing_workers
-    assert best.position == late_state.version.header.progress.best_position < newest.position

@@ -21,7 +21,7 @@ def test_extension_survives_a_stop_and_ends_with_equal_weights(workspace):
 
     def is_repeating():
         state = read_durable_state(directory)
-        return state and state.version.header.progress.repeated_rounds
+        return state and state.head.ledger.extension_rounds
 
     wait_until(is_repeating, "the extension")
 
@@ -32,5 +32,7 @@ def test_extension_survives_a_stop_and_ends_with_equal_weights(workspace):
 
     assert report["audit"]["passed"] and report["missing_workers"] == []
     assert report["extension_rounds"] > 0
-    assert {(w.state, w.round) for w in workspace.get_workers()} == {("finished", ROUNDS)}
+    assert {(w.state, w.round) for w in workspace.get_workers()} == {
+        ("finished", ROUNDS + report["extension_rounds"])
+    }
     np.testing.assert_allclose(workspace.read_weights(), 1 / 5, rtol=0.02)

@@ -48,7 +48,7 @@ def test_message_faults_and_a_slow_worker_cause_no_bias(workspace):
     np.testing.assert_allclose(workspace.read_weights(), 1 / 5, rtol=0.02)
     # Minibatch counts would not show the speed: they rise with the duration of a round.
     states = [read_durable_state(workspace.path / f"run/workers/{i}") for i in range(5)]
-    speeds = [1 / state.totals[-1].total.seconds for state in states]
+    speeds = [1 / state.contributions[-1].total.seconds for state in states]
     assert speeds[1] < 0.6 * np.median(speeds)
     assert any("The connection" in read_events(workspace, index) for index in range(5))
 
@@ -69,7 +69,7 @@ def test_workers_recover_from_kills_pauses_and_partitions(workspace):
 
     assert report.missing_workers == ()
     assert [read_events(workspace, i).count('"event":"start"') for i in range(2)] == [3, 2]
-    counts = read_durable_state(workspace.path / "run/workers/0").version.state.tally["total_count"]
+    counts = read_durable_state(workspace.path / "run/workers/0").head.ledger.workers["total_count"]
     assert max(counts[1:3]) < min(counts[3:])
     np.testing.assert_allclose(workspace.read_weights(), 1 / 5, rtol=0.02)
 

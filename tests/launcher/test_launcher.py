@@ -12,7 +12,7 @@ from contextlib import suppress
 import pytest
 
 import gradmesh
-from gradmesh.client.states import read_durable_state, read_progress
+from gradmesh.client.states import read_progress
 from gradmesh.launcher.launcher import LaunchListener
 from gradmesh.launcher.train import train_job
 from gradmesh.worker.observer import Observer
@@ -54,37 +54,6 @@ def test_a_running_job_answers_status_audit_and_export(workspace):
     assert workspace.run_json("audit", "run")["mode"] == "offline"
 
 
-def test_export_has_the_model_from_before_a_rollback_until_the_repeat_passes_it(workspace):
-    def get_stored_position():
-        return read_progress(workspace.path / "run/workers/0").position
-
-    workspace.create_weight_job([2] * 4, rounds=10_000)
-    workspace.set_step_seconds(2 * HOLD_SECONDS)
-    launcher = workspace.start(*TRAIN)
-    workspace.wait_for_round(250)
-    workspace.set_step_seconds(1)
-    output_path = workspace.path / "exported.safetensors"
-    before = gradmesh.export_model(workspace.path / "run/workers/0", output_path)
-    gradmesh.remove_member(workspace.path / "run", 3)
-    workspace.run("members", "deliver", "run")
-    wait_until(lambda: get_stored_position() < 100, "the rollback")
-    gradmesh.remove_member(workspace.path / "run", 2)
-    wait_until(lambda: len(read_durable_state(workspace.path / "run/workers/0").amendments) == 2)
-
-    for name in ("run", "run/workers/0"):
-        during = gradmesh.export_model(workspace.path / name, output_path)
-        assert 2 in during.missing_workers
-        assert during.round >= during.position >= before.position
-        assert workspace.read_weights(output_path.name)[3] > 0.01
-    workspace.set_step_seconds(0)
-    wait_until(lambda: get_stored_position() > during.round + 50, "the repeat")
-    after = gradmesh.export_model(workspace.path / "run", output_path)
-    assert after.position > during.position
-    assert abs(workspace.read_weights(output_path.name)[3]) < 0.01
-    workspace.run("stop", "run")
-    workspace.finish(launcher, exit_code=1)
-
-
 def test_export_names_a_worker_that_was_removed_from_a_stopped_run(workspace):
     workspace.create_weight_job([2] * 3, rounds=ENDLESS_ROUNDS)
     workspace.set_step_seconds(HOLD_SECONDS)
@@ -96,7 +65,7 @@ def test_export_names_a_worker_that_was_removed_from_a_stopped_run(workspace):
     gradmesh.remove_member(workspace.path / "run", 2)
 
     exported = gradmesh.export_model(workspace.path / "run", workspace.path / "model.safetensors")
-    assert 2 in exported.missing_workers
+    assert exported.removed_workers == {2: exported.round}
 
 
 def stop_run_at_round(workspace, round_number):
@@ -111,7 +80,6 @@ def test_a_run_resumes_after_a_removal_without_a_waiver(workspace, monkeypatch, 
     workspace.create_weight_job([2] * 3, rounds=600)
     workspace.set_step_seconds(10 * HOLD_SECONDS)
     stop_run_at_round(workspace, 3)
-    # Releases up to 0.4.0 signed no `waived_indexes`.
     monkeypatch.setattr("gradmesh.client.members.plan_removal", lambda *_, **__: ())
     gradmesh.remove_member(workspace.path / "run", 2, action)
     workspace.set_step_seconds(0)
@@ -133,9 +101,10 @@ def test_the_launcher_waives_no_rounds_that_only_a_former_member_has(workspace):
 
     launcher = workspace.start(*TRAIN)
     wait_until(lambda: "waiting for workers 1" in workspace.run("status", "run"))
-    workspace.run("stop", "run")
 
-    assert "gradmesh members waive" in workspace.finish(launcher, exit_code=1)
+    assert "gradmesh members waive" in workspace.run("status", "run")
+    workspace.run("stop", "run")
+    workspace.finish(launcher, exit_code=1)
 
 
 def test_workers_answer_during_a_long_round(workspace):

@@ -3,8 +3,7 @@
 from gradmesh.data.config import DataConfig
 from gradmesh.job import Job, SiteConfig
 from gradmesh.monitoring.history import History, Sample
-from gradmesh.protocol import AuditVerdict, MemberStatus, WorkerStatus
-from gradmesh.protocol.status import TermStatus
+from gradmesh.protocol import AuditVerdict, MemberStatus, TermStatus, WorkerStatus
 from gradmesh.provisioning.manifest import Manifest
 from gradmesh.provisioning.topology import create_topology
 from tests.training.problems import create_encoding

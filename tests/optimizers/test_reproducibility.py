@@ -1,4 +1,4 @@
-"""Co-signers on different processors must compute the same steps and states."""
+"""Workers on different processors must compute the same steps and states."""
 
 import hashlib
 import os
@@ -10,12 +10,13 @@ import numpy as np
 import pytest
 from numpy._core._multiarray_umath import __cpu_dispatch__, __cpu_features__
 
-from gradmesh.optimizers import create_root_optimizer
+from gradmesh.optimizers import Optimizer
+from gradmesh.protocol import Step
 from gradmesh.training.layout import ParameterLayout, TensorSpec
-from tests.optimizers.test_root import create_config
+from tests.optimizers.steps import create_config, encode_state
 
-# Workers with another digest cannot co-sign with these. Change it only together with a step rule.
-EXPECTED_DIGEST = "2d8c48d478d4da09108df52cfdc66bc2"
+# Workers with another digest cannot share a job with these. Change it only with a step rule.
+EXPECTED_DIGEST = "e3ffddbefcefa5dc75b1c84ce13917cd"
 SHAPES = [(), (5,), (131, 70), (1, 7), (4, 2, 3), (128, 33), (5000, 3), (9001,)]
 LAYOUT = ParameterLayout(TensorSpec(f"tensor{index}", shape) for index, shape in enumerate(SHAPES))
 SETTINGS = [
@@ -40,15 +41,12 @@ def compute_digest():
     digest, generator, size = hashlib.sha256(), np.random.PCG64(0), LAYOUT.parameter_count
     scales = (generator.random_raw(size) % 4).astype(np.float32) / 3e5
     for settings in SETTINGS:
-        optimizer = create_root_optimizer(LAYOUT, create_config(**settings), ["tensor6", "tensor7"])
         model = scales * 1e5
+        optimizer = Optimizer(LAYOUT, create_config(**settings), model, ["tensor6", "tensor7"])
         for position in range(20):
             noise = (generator.random_raw(size) % 2001).astype(np.float32) - 1000
-            model = model - optimizer.compute_step(model, scales * (noise + model), position)
-            state = optimizer.export_state()
-            digest.update(model.tobytes() + optimizer.export_summary() + (state or b""))
-            if position in (4, 12):
-                optimizer.load_state(None if position == 4 else state)
+            optimizer.apply_step(Step(scales * (noise + model), position, 0))
+            digest.update(encode_state(optimizer))
     return digest.hexdigest()[:32]
 
 
@@ -73,11 +71,10 @@ def test_older_instruction_sets_give_the_same_digest(tmp_path, target, feature):
     assert subprocess.check_output(command, **options).strip() == EXPECTED_DIGEST
 
 
-def test_last_bits_of_the_initial_model_change_neither_step_nor_summary():
+def test_last_bits_of_the_initial_model_do_not_change_the_step():
     results = set()
     for value in (0.75 - 1e-7, 0.75 + 1e-7):
-        optimizer = create_root_optimizer(LAYOUT, create_config(), ["tensor6"])
         model = np.full(LAYOUT.parameter_count, value, np.float32)
-        step = optimizer.compute_step(model, np.ones_like(model), 0)
-        results.add(step.tobytes() + optimizer.export_summary())
+        optimizer = Optimizer(LAYOUT, create_config(), model, ["tensor6"])
+        results.add(optimizer.compute_update(Step(np.ones_like(model), 0, 0)).tobytes())
     assert len(results) == 1

@@ -3,7 +3,7 @@
 import msgspec
 import numpy as np
 
-from gradmesh.protocol import NetworkConfig, ProtocolSettings, TrackingConfig
+from gradmesh.protocol import NetworkConfig, ProtocolSettings, TrackingConfig, create_status
 from gradmesh.simulation.faults import FaultPlan
 from gradmesh.simulation.simulator import Simulator
 from gradmesh.simulation.weight_test import create_topology, create_weight_test
@@ -49,8 +49,10 @@ def list_events(simulator, name):
     return [log.message for worker in workers for _, log in worker.events if log.event == name]
 
 
-def get_final_header(simulator):
-    return next(state.final.header for state in simulator.read_states().values() if state.final)
+def get_final_state(simulator):
+    """Return a `JobState` whose plan is final."""
+    states = (worker.read_state() for worker in simulator.workers.values())
+    return next(state.committed for state in states if state and state.committed.plan.is_final)
 
 
 def assert_equal_weights(simulator, missing=(), excluded=()):
@@ -62,7 +64,7 @@ def assert_equal_weights(simulator, missing=(), excluded=()):
     assert abs(models[0].sum() - 1) < 0.02
     audit = simulator.audit()
     assert (audit.violations, audit.altered_sums, audit.missing_workers) == ((), (), tuple(missing))
-    assert not list_events(simulator, "invalid_message") + list_events(simulator, "invalid_version")
+    assert not list_events(simulator, "invalid_message") + list_events(simulator, "refused_version")
 
 
 def run_until(simulator, is_reached, timeout_seconds=120):
@@ -77,16 +79,38 @@ def run_to_position(simulator, position):
     run_until(simulator, lambda: any((w.get_position() or 0) >= position for w in workers))
 
 
-def list_cores(simulator):
-    return [worker.core for worker in simulator.workers.values() if worker.core]
+def list_nodes(simulator):
+    return [worker.node for worker in simulator.workers.values() if worker.node]
+
+
+def find_newest_node(simulator):
+    return max(list_nodes(simulator), key=lambda node: node.state.entry)
+
+
+def get_head_index(simulator):
+    return find_newest_node(simulator).state.entry.index
+
+
+def count_rounds(simulator, seconds):
+    """Run for `seconds`, and return the number of steps that the job has taken meanwhile."""
+    previous_round = find_newest_node(simulator).state.plan.round
+    simulator.queue.run_for(seconds)
+    return find_newest_node(simulator).state.plan.round - previous_round
+
+
+def apply_fault(simulator, fault, seconds):
+    simulator.inject_fault(fault)
+    simulator.queue.run_for(seconds)
+    simulator.remove_fault(fault)
 
 
 def find_leader(simulator):
-    return max((core for core in list_cores(simulator) if core.root), key=get_term).index
+    return create_status(find_newest_node(simulator)).term.leader
 
 
-def get_term(core):
-    return core.control.election.term
+def get_term(node):
+    """Return the term of the newest entry that `node` has."""
+    return node.state.entry.term
 
 
 def block_messages(simulator, is_blocked):

@@ -1,85 +1,65 @@
-"""Single nodes of a defended push tree, without a network."""
+"""The pushes and sums of a defended job, without a network."""
 
 import dataclasses
+from types import SimpleNamespace
 
 import numpy as np
 from msgspec.structs import replace
 
-from gradmesh.kernels.sketches import sketch_share
-from gradmesh.protocol import Entry, Membership, Push, Roster
-from gradmesh.protocol.exchange.acceptor import Acceptor
-from gradmesh.protocol.exchange.aggregator import Aggregator, Inbox
-from gradmesh.protocol.exchange.blocks import encode_vector
-from gradmesh.protocol.exchange.pacing import Pacer
-from gradmesh.protocol.exchange.spot_checks import CheckHistory
-from gradmesh.protocol.exchange.totals import Total
-from gradmesh.protocol.exchange.transcripts import sign_push
-from gradmesh.protocol.exchange.versions import create_initial_version
-from gradmesh.protocol.signatures import sign_struct
+from gradmesh.protocol import EntryId, Gradient, GradientTask, Membership, Push, Roster, Vote
+from gradmesh.protocol.progress.ledger import create_ledger
+from gradmesh.protocol.reduce.clip_state import ClipState
+from gradmesh.protocol.reduce.context import RoundContext
+from gradmesh.protocol.reduce.gradients import compute_contribution
+from gradmesh.protocol.reduce.summaries import sign_sum
+from gradmesh.protocol.reduce.summing import compute_sum
+from gradmesh.protocol.reduce.validity import verify_push
+from gradmesh.protocol.wire.signatures import sign_statement
 from gradmesh.simulation.signer import KeyedHashSigner
 from gradmesh.simulation.weight_test import create_topology
 from tests.protocol.cluster import create_settings
 
-SIZE, TERM, SETTINGS = 128, 1, create_settings(9)
-ROSTER = Roster(Membership(*create_topology([40]), None), 0)
-VERSION = create_initial_version(np.zeros(SIZE, np.float32))
-LEADER = ROSTER.get_leader(TERM)
-PARENT, LIAR, *OTHERS = (index for index in ROSTER.members if index != LEADER)
+SIZE, TERM = 128, 1
 
 
-def sign_entry(entry, **changes):
-    return sign_struct(KeyedHashSigner(entry.index), replace(entry, **changes))
+def create_context(membership, settings, size=SIZE, **clip_fields):
+    plan, roster = create_ledger(settings, membership).plan, Roster(membership, 0)
+    return RoundContext(settings, size, roster, TERM, EntryId(), plan, ClipState(**clip_fields))
 
 
-def create_push(index, parent, scale=1.0):
-    share = encode_vector(scale * np.random.default_rng(index).standard_normal(SIZE), 8, 0.0)
-    total = Total(0, 0, 1, 1.0, sketch_share(share, SIZE).checksum, 0.0)
-    return Push((sign_entry(Entry(index, TERM, VERSION.id, 0, 0, total, parent)),), share)
+CONTEXT = create_context(Membership(*create_topology([40]), None), create_settings(9))
 
 
-class Parent:
-    def __init__(self, index, history=None):
-        self.inbox = Inbox(index, VERSION, Pacer(VERSION, 0, 0, is_bounded=False))
-        self.inbox.add_push(create_push(index, index), 0)
-        self.logs, self.requests, self.signer = [], {}, KeyedHashSigner(index)
-        self.acceptor = Acceptor(
-            TERM,
-            self.inbox,
-            ROSTER,
-            SETTINGS,
-            self.signer,
-            history or CheckHistory(),
-            self.requests.__setitem__,
-            self.logs.append,
-        )
-
-    def receive_push(self, push):
-        """Return whether the push is in the sum."""
-        sender = push.entries[0].index
-        self.acceptor.receive_push(push := sign_push(KeyedHashSigner(sender), push), sender, 0)
-        self.run_checks()
-        return push in self.inbox.select_pushes()[0]
-
-    def set_job_medians(self, medians):
-        """Without them, the first sum of most workers counts only after its spot check."""
-        self.inbox.version = dataclasses.replace(VERSION, medians=medians)
-
-    def run_checks(self):
-        if action := self.acceptor.poll():
-            action.finish(action.run(), 0)
-
-    def create_sum(self, parent):
-        sent = []
-        aggregator = Aggregator(
-            self.inbox, self.signer, ROSTER, SETTINGS, lambda *a: sent.extend(a)
-        )
-        if action := aggregator.poll(parent, 0, 1):
-            action.finish(action.run(), 1)
-        push, self.inputs = sent
-        return push
+def sign_vote(index, vote, **changes):
+    return sign_statement(KeyedHashSigner(index), index, replace(vote, **changes))
 
 
-def create_parent(index, children):
-    parent = Parent(index)
-    assert all(parent.receive_push(create_push(child, index)) for child in children)
-    return parent
+def create_push(index, parent, scale=1.0, context=CONTEXT):
+    """With a `scale` of None, the worker has no rows."""
+    values = None if scale is None else scale * np.random.default_rng(index).standard_normal(SIZE)
+    learner = SimpleNamespace(
+        compute_gradient=lambda _: Gradient(values, float(SIZE), 1),
+        get_parameters=lambda: np.ones(SIZE),
+    )
+    contribution = compute_contribution(learner, GradientTask(0, 1, 0), index, context)
+    vote = Vote(TERM, context.head, parent, contribution.total)
+    return Push(context.head, (sign_vote(index, vote),), contribution.vector)
+
+
+def list_inputs(indexes, parent, scale=1.0, context=CONTEXT):
+    """The first of `indexes` is the parent of the others."""
+    return [
+        create_push(i, parent if i == indexes[0] else indexes[0], scale, context) for i in indexes
+    ]
+
+
+def sum_pushes(pushes, context=CONTEXT):
+    return sign_sum(compute_sum(pushes, context).push, KeyedHashSigner(pushes[0].sender))
+
+
+def verify_child(push, parent, context=CONTEXT):
+    verify_push(push, parent, context, KeyedHashSigner(parent))
+
+
+def change_settings(context, **fields):
+    return dataclasses.replace(context, settings=replace(context.settings, **fields))

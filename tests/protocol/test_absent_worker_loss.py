@@ -3,8 +3,7 @@
 import numpy as np
 import pytest
 
-from gradmesh.protocol import Amendment
-from gradmesh.provisioning.preflight import check_job
+from gradmesh.protocol import Amendment, Member
 from tests.protocol.private_key_jobs import run_job, write_shards
 
 
@@ -33,13 +32,15 @@ def test_a_returned_worker_has_its_fault_free_loss(
 
 
 @pytest.mark.parametrize(("optimizer", "early_stopping"), [("soap", True), ("momentum", False)])
-def test_a_removed_worker_has_the_loss_of_one_that_never_trained(
-    tmp_path, optimizer, early_stopping
-):
+def test_a_removed_workers_training_remains_until_a_restore(tmp_path, optimizer, early_stopping):
     write_shards(tmp_path, 5)
     training = {"optimizer": optimizer, "rounds": 100, "early_stopping": early_stopping}
-    expected = run_job(tmp_path, training, [{"kind": "kill", "workers": [2], "start": 0.0}])
-    removal = Amendment(1, "remove", check_job(tmp_path / "job.toml").manifest.members[2])
-    losses, report = run_job(tmp_path, training, amendments=[(0.7, removal)])
+    member = Member(2, "default")
+    expected = run_job(tmp_path, training, amendments=[(-1, Amendment(1, "remove", member))])
+    amendments = [(0.7, Amendment(1, "remove", member)), (0.7, Amendment(2, "restore", member))]
+    losses, report = run_job(tmp_path, training, amendments=amendments[:1])
+    assert losses[2] < 0.99 * expected.losses[2] and report.extension_rounds == 0
+    assert list(report.audit.removed_workers) == [2] and report.audit.verdict == "passed"
+    losses, report = run_job(tmp_path, training, amendments=amendments)
     np.testing.assert_allclose(losses, expected.losses, rtol=0.02)
-    assert report.audit.verdict == "passed"
+    assert not report.audit.removed_workers and report.audit.verdict == "passed"

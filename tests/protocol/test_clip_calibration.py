@@ -1,13 +1,8 @@
 """The parts of the clip that depend on a calibration follow the model as it improves."""
 
-import dataclasses
-
 import numpy as np
 import pytest
 
-from gradmesh.protocol.defense.calibration import encode_calibration, refresh_calibration
-from gradmesh.protocol.exchange.blocks import subtract_share
-from gradmesh.protocol.exchange.versions import Calibration, create_initial_version
 from gradmesh.simulation.job_simulation import simulate_job
 
 
@@ -38,24 +33,27 @@ INFORMED_BIAS = (
     'kind = "gradient_bias"\nscale = 100\ndirection = "used"\n'
     'shape = "even"\ncancels_growth = "all"'
 )
-EXCEEDS_BOUND = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the floor admits it")
+# That of predicting the label rate of 0.05.
+CONSTANT_LOSS = 0.198
 
 
 @pytest.mark.parametrize(
-    ("distance", "model", "attack"),
+    ("distance", "model", "attack", "max_increase"),
     [
-        (2, "logistic", FLIPPED_LABELS),
-        pytest.param(3, "logistic", FLIPPED_LABELS, marks=EXCEEDS_BOUND),
-        pytest.param(2, "mlp", INFORMED_BIAS, marks=EXCEEDS_BOUND),
+        (2, "logistic", FLIPPED_LABELS, 0),
+        (3, "logistic", FLIPPED_LABELS, 0.05 * CONSTANT_LOSS),
+        (2, "mlp", INFORMED_BIAS, 0.05 * CONSTANT_LOSS),
     ],
     ids=["flipped_labels", "almost_separable", "informed_bias"],
 )
-def test_an_attack_stays_within_the_bound_if_the_model_fits_well(tmp_path, distance, model, attack):
+def test_an_attack_stays_within_the_bound_if_the_model_fits_well(
+    tmp_path, distance, model, attack, max_increase
+):
     job_path, faults_path = write_job(tmp_path, distance, model=model), tmp_path / "faults.toml"
     faults_path.write_text(f"[[faults]]\n{attack}\nworkers = [4]\n")
     reference, report = simulate_job(job_path), simulate_job(job_path, faults_path)
     loss = reference.metrics.log_loss
-    assert report.metrics.log_loss - loss < 0.13 * loss
+    assert report.metrics.log_loss - loss < max(0.13 * loss, max_increase)
     assert (reference.audit.clipped_workers, report.audit.clipped_workers) == ((), (4,))
 
 
@@ -89,20 +87,6 @@ def test_a_clipped_honest_shard_does_not_lose_ever_more_weight(tmp_path):
         )
     job_path.write_text('[data]\nshards = "shard-*"\n[training]\nrounds = 150\n')
     assert simulate_job(job_path).audit.applied_weights[0] > 0.05
-
-
-@pytest.mark.parametrize(("scale", "is_outdated"), [(0.2, True), (1.1, False), (2, True)])
-def test_an_outdated_copy_of_the_model_is_replaced(scale, is_outdated):
-    model, exact_indexes = np.array([np.inf, 1, -2], np.float32), np.array([0])
-    old = Calibration(encode_calibration(np.ones(3), model, exact_indexes), b"")
-    version = dataclasses.replace(create_initial_version(scale * model), calibration=old)
-    shares = refresh_calibration(version, exact_indexes)
-    assert (shares is not None) == is_outdated
-    if shares:
-        new = Calibration(shares, b"")
-        assert new.share == old.share
-        copy = -subtract_share(np.zeros(3), new.model_share)
-        np.testing.assert_allclose(copy, [0, scale, -2 * scale], rtol=0.02)
 
 
 def test_a_site_that_the_model_fits_worse_keeps_its_weight(tmp_path):

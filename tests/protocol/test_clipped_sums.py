@@ -5,18 +5,18 @@ import pytest
 from msgspec.structs import replace
 
 from gradmesh.kernels.hashing import MASK_64
-from gradmesh.kernels.shares import add_scaled_share, decode_share
+from gradmesh.kernels.shares import add_scaled_share, decode_share, encode_share
 from gradmesh.kernels.sketches import compute_checksum
 from gradmesh.protocol import create_status
-from gradmesh.protocol.defense.clipping import ClipResult
-from gradmesh.protocol.exchange import stepping, summing
-from gradmesh.protocol.exchange.blocks import encode_vector
-from gradmesh.protocol.exchange.totals import CLIP_DENOMINATOR
+from gradmesh.protocol.reduce import aggregator, summing
+from gradmesh.protocol.reduce.blocks import sketch_vector
+from gradmesh.protocol.reduce.clipping import ClipResult
+from gradmesh.protocol.wire.pushes import CLIP_DENOMINATOR
 from gradmesh.simulation.weight_test import create_weight_test
 from gradmesh.verification.fuzz.cases import FuzzCase
 from gradmesh.verification.fuzz.trial import Trial
 from gradmesh.verification.history import check_history
-from tests.protocol.cluster import create_settings, get_final_header, list_cores
+from tests.protocol.cluster import create_settings, get_final_state, list_nodes
 from tests.verification.test_planted_bugs import CHAIN, declare_vector_as_rounding, wrap_function
 
 # Worker 2 aggregates workers 3 and 4, so it scales its own total, and the root scales its sum.
@@ -42,7 +42,7 @@ def run_trial(rounds=40):
 @pytest.mark.parametrize(("scale", "shift"), [(1e-9, 0), (1, 0), (3e4, 10)])
 @pytest.mark.parametrize("numerator", [0, 1, 40_000, CLIP_DENOMINATOR - 1])
 def test_a_scaled_share_has_the_scaled_checksum(bits, scale, shift, numerator):
-    share = encode_vector(scale * np.random.default_rng(0).standard_normal(640), bits, 0.0)
+    share = encode_share(scale * np.random.default_rng(0).standard_normal(640), bits)
     values, total = decode_share(share, 640) << shift, np.zeros(640, np.int64)
     bit_length, error = add_scaled_share(total, share, shift, numerator, CLIP_DENOMINATOR)
     np.testing.assert_array_equal(total, (values * (numerator / CLIP_DENOMINATOR)).astype(np.int64))
@@ -58,8 +58,8 @@ def test_the_reported_weights_are_those_in_the_model():
     np.testing.assert_allclose(list(audit.applied_weights.values()), EXPECTED_WEIGHTS, atol=0.005)
     assert (rules, audit.verdict, audit.relative_error) == (set(), "passed", 0)
     assert (audit.clipped_workers, audit.missing_workers) == ((2, 3, 4), ())
-    assert get_final_header(simulator).progress.repeated_rounds == 0
-    members = create_status(list_cores(simulator)[0]).members
+    assert get_final_state(simulator).ledger.extension_rounds == 0
+    members = create_status(list_nodes(simulator)[0]).members
     assert [member.index for member in members if member.is_limited] == [2, 3, 4]
 
 
@@ -72,11 +72,11 @@ def omit_numerators(original, pushes, _, *arguments):
 
 
 @pytest.mark.parametrize("is_root", [False, True])
-@pytest.mark.parametrize("name", ["sum_shares", "list_clips"])
+@pytest.mark.parametrize("name", ["add_vectors", "_list_clips"])
 @pytest.mark.parametrize("bug", [halve_numerators, omit_numerators])
 def test_a_factor_that_is_not_the_reported_one(monkeypatch, is_root, name, bug):
     def call_with_bug(original, pushes, *arguments):
-        has_bug = is_root == (pushes[0].entries[0].index != 2)
+        has_bug = is_root == (pushes[0].sender != 2)
         return bug(original, pushes, *arguments) if has_bug else original(pushes, *arguments)
 
     with monkeypatch.context() as patch:
@@ -89,27 +89,27 @@ def test_a_factor_that_is_not_the_reported_one(monkeypatch, is_root, name, bug):
 
 def test_a_clip_that_is_declared_as_rounding(monkeypatch):
     def hide_clips(original, pushes, *arguments):
-        push = original(pushes, *arguments)
-        checksum = sum(entry.total.checksum for entry in push.entries if entry.total)
-        checksum -= compute_checksum(summing.sum_shares([push], {}, 5).values)
-        return replace(push, clips=(), rounding_checksum=checksum & MASK_64)
+        result = original(pushes, *arguments)
+        push = replace(result.push, clips=())
+        checksum = summing.sum_signed_checksums(push) - sketch_vector(push.vector, 5).checksum
+        return result._replace(push=replace(push, rounding_checksum=checksum & MASK_64))
 
-    wrap_function(monkeypatch, summing, "merge_pushes", hide_clips)
+    wrap_function(monkeypatch, aggregator, "compute_sum", hide_clips)
     simulator, rules = run_trial()
     assert "conservation" in rules and simulator.audit().verdict == "failed"
 
 
-def test_a_factor_that_the_tally_omits(monkeypatch):
-    monkeypatch.setattr(stepping, "encode_clip_factors", lambda *_: b"")
+def test_a_factor_that_the_header_omits(monkeypatch):
+    monkeypatch.setattr(summing, "compute_clip_factors", lambda _: {})
     assert run_trial()[1] == {"clip_factors"}
 
 
 def test_a_root_that_clips_cannot_declare_a_worker_as_rounding(monkeypatch):
     def hide_own_vector(original, pushes, *arguments):
-        own = declare_vector_as_rounding(pushes[0]) if pushes[0].entries[0].index < 2 else pushes
+        own = declare_vector_as_rounding(pushes[0]) if pushes[0].sender < 2 else pushes
         return original([own[0], *pushes[1:]], *arguments)
 
     with monkeypatch.context() as patch:
-        wrap_function(patch, summing, "sum_shares", hide_own_vector)
+        wrap_function(patch, summing, "add_vectors", hide_own_vector)
         simulator, rules = run_trial()
     assert "conservation" in rules and simulator.audit().verdict == "failed"

@@ -1,7 +1,5 @@
 """The rule by which a parent scales its children's pushes."""
 
-import dataclasses
-
 import numpy as np
 import pytest
 
@@ -14,16 +12,10 @@ from gradmesh.protocol import (
     Site,
     TensorProfile,
 )
-from gradmesh.protocol.defense.calibration import encode_calibration
-from gradmesh.protocol.defense.clipping import ClipInput, compute_clip
-from gradmesh.protocol.exchange.blocks import encode_vector
-from gradmesh.protocol.exchange.versions import (
-    Calibration,
-    Header,
-    Progress,
-    create_initial_version,
-)
-from gradmesh.protocol.membership.roster import Roster
+from gradmesh.protocol.reduce.blocks import encode_vector
+from gradmesh.protocol.reduce.calibration import encode_calibration
+from gradmesh.protocol.reduce.clipping import ClipInput, compute_clip
+from tests.protocol.parents import create_context
 
 SIZE = 1024
 LOSS = 300.0
@@ -41,17 +33,17 @@ def compute_factors(vectors, counts=(), zero_label=None, member=(), amendments=(
     members = [Member(0, "a", **dict(member)), *(Member(i, "a") for i in range(1, stops[-1] + 20))]
     membership = Membership([Site("a", ("a",))], members, lambda _: AMENDMENT)
     membership.apply_amendments(amendments)
-    version = create_initial_version(np.zeros(SIZE))
-    if zero_label is not None:
-        calibration = Calibration(encode_calibration(zero_label, np.ones(SIZE), []), b"")
-        header = Header(progress=Progress(position=1))
-        version = dataclasses.replace(version, header=header, calibration=calibration)
+    calibration = None if zero_label is None else encode_calibration(1, zero_label, np.ones(SIZE))
+    encoded = [encode_vector(vector, 16) for vector in vectors]
     inputs = [
-        ClipInput(encode_vector(vector, 16, 0), 0, dict.fromkeys(range(start, stop), 1.0), LOSS)
-        for vector, start, stop in zip(vectors, [0, *stops], stops, strict=False)
+        ClipInput(vector.share, 2**vector.shift, dict.fromkeys(range(start, stop), 1.0), LOSS)
+        for vector, start, stop in zip(encoded, [0, *stops], stops, strict=False)
     ]
-    roster = Roster(membership.copy_version(membership.version), 0)
-    return compute_clip(inputs, version, roster, ProtocolSettings(rounds=1, **settings)).factors
+    membership = membership.copy_version(membership.version)
+    context = create_context(
+        membership, ProtocolSettings(rounds=1, **settings), SIZE, calibration=calibration
+    )
+    return compute_clip(inputs, context).factors
 
 
 @pytest.mark.parametrize(
@@ -135,7 +127,7 @@ def test_a_sum_is_bounded_by_the_other_sums_and_not_by_its_worker_count():
 
 
 def test_a_sum_of_most_workers_does_not_set_its_own_radius():
-    """The job tolerates 6 attackers. `test_held_sums.py` has fewer than 13 other workers."""
+    """The job tolerates 6 attackers."""
     vectors = draw_vectors(14)
     vectors[0] *= 10_000
     assert 100 * compute_factors(vectors, [100])[0] == pytest.approx(LIMIT, rel=0.1)

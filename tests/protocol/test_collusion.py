@@ -3,16 +3,11 @@
 import numpy as np
 import pytest
 
-from gradmesh.protocol import Membership, Roster
 from gradmesh.simulation.weight_test import create_topology
 from tests.simulation.attacked_jobs import run_attack
 
-HONEST_LAST_STEP = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="only the parent checks an earlier sum"
-)
 
-
-@pytest.mark.parametrize("end_key", ["", pytest.param("end=0.95", marks=HONEST_LAST_STEP)])
+@pytest.mark.parametrize("end_key", ["", "end=0.95"])
 def test_a_leader_and_an_aggregator_cannot_drop_a_site_unnamed(end_key):
     # Worker 0 leads every term, and worker 39 aggregates the second site.
     topology = create_topology([20, 20], {0: [0], 1: [0, 1]}, outbound_only=range(1, 39))
@@ -21,10 +16,4 @@ def test_a_leader_and_an_aggregator_cannot_drop_a_site_unnamed(end_key):
     weights, audit = simulator.get_final_models()[1], simulator.audit()
     is_off = np.abs(weights / weights.max() - 1) > 0.02
     assert set(np.flatnonzero(is_off)) <= {0, 39, *audit.missing_workers, *audit.clipped_workers}
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="two sets of signers share 3 roots")
-def test_attackers_cannot_be_all_the_roots_that_sign_two_versions_of_a_round():
-    roster = Roster(Membership(*create_topology([60]), None), 0)
-    root_count = 1 + len(roster.list_cosigners(1))
-    assert 2 * roster.signature_count - root_count > roster.attacker_count
+    assert 39 in audit.failed_checks

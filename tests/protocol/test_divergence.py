@@ -9,19 +9,19 @@ from msgspec.structs import replace
 from gradmesh.data.config import DataConfig
 from gradmesh.errors import DivergenceError
 from gradmesh.job import Job
-from gradmesh.simulation.weight_test import QuadraticSource, create_topology
+from gradmesh.simulation.weight_test import QuadraticLearner, create_topology
 from gradmesh.training.config import ModelConfig, TrainingConfig
 from tests.protocol.cluster import assert_equal_weights, create_settings, run_simulator
 from tests.verification.test_planted_bugs import wrap_function
 
 
 def replace_gradients(monkeypatch, value, is_replaced):
-    def compute_gradient(original, source, task):
-        gradient = original(source, task)
-        values = np.full_like(task.model, value) if is_replaced(task) else gradient.values
+    def compute_gradient(original, learner, task):
+        gradient = original(learner, task)
+        values = np.full_like(gradient.values, value) if is_replaced(task) else gradient.values
         return dataclasses.replace(gradient, values=values)
 
-    wrap_function(monkeypatch, QuadraticSource, "compute_gradient", compute_gradient)
+    wrap_function(monkeypatch, QuadraticLearner, "compute_gradient", compute_gradient)
 
 
 @pytest.mark.parametrize("value", [np.nan, np.inf])

@@ -3,43 +3,45 @@
 import numpy as np
 import pytest
 
-from gradmesh.protocol import WorkerCore
+from gradmesh.protocol import Node, Send
+from gradmesh.protocol.wire.messages import Submission
 from tests.protocol.cluster import (
     create_simulator,
     find_leader,
     get_term,
     isolate_workers,
-    list_cores,
+    list_nodes,
     run_to_position,
 )
 
 TIMEOUT_SECONDS = 2.0
 
 
-class TimedCore(WorkerCore):
+class TimedNode(Node):
     def __init__(self, *arguments):
         super().__init__(*arguments)
-        self.version_times = []
+        self.entry_times = {}
 
     def poll(self, now):
-        self.now = now
-        return super().poll(now)
-
-    def _handle_version(self, now):
-        self.version_times.append(now)
-        super()._handle_version(now)
+        self.now, actions = now, super().poll(now)
+        if self.state.entry.index:
+            self.entry_times.setdefault(self.state.entry, now)
+        for send in (action for action in actions if isinstance(action, Send)):
+            if any(type(message) is Submission for message in send.packet.messages):
+                self.parent = send.peer
+        return actions
 
 
 def start_job(topology, **options):
-    simulator = create_simulator(topology, 10_000, core_type=TimedCore, **options)
+    simulator = create_simulator(topology, 10_000, node_type=TimedNode, **options)
     run_to_position(simulator, 25)
     return simulator
 
 
 def measure_rounds(simulator, excluded=()):
-    """Return the median and the longest time that any worker has waited for a version."""
-    cores = (core for core in list_cores(simulator) if core.index not in excluded)
-    gaps = np.concatenate([np.diff([*core.version_times, core.now]) for core in cores])
+    """Return the median and the longest time that any worker has waited for an entry."""
+    nodes = (node for node in list_nodes(simulator) if node.index not in excluded)
+    gaps = np.concatenate([np.diff([*node.entry_times.values(), node.now]) for node in nodes])
     return np.median(gaps), gaps.max()
 
 
@@ -49,9 +51,8 @@ def select_victims(simulator, role):
         return [leader]
     if role == "leader_site":
         return [index for index in members if members[index].site == members[leader].site]
-    routers = [core.control.router for core in list_cores(simulator)]
-    paths = [(router.push if role == "aggregator" else router.pull).path for router in routers]
-    return [max(filter(None, paths), key=len)[-2]]
+    parents = {node.parent for node in list_nodes(simulator) if node.index != leader} - {leader}
+    return [min(i for i in parents if simulator.workers[i].node.parent == leader)]
 
 
 CASES = [
@@ -59,7 +60,7 @@ CASES = [
     *(
         (topology, role)
         for topology in ("two_levels", "six_sites", "chain", "neutral_zone")
-        for role in ("leader", "aggregator", "relay")
+        for role in ("leader", "aggregator")
     ),
     ("six_sites", "leader_site"),
 ]
@@ -91,5 +92,5 @@ def test_a_scheduled_term_change_costs_at_most_one_round(topology):
     simulator = start_job(topology, network={"reroute_rounds": 10})
     run_to_position(simulator, 65)
     round_seconds, stall_seconds = measure_rounds(simulator)
-    assert min(map(get_term, list_cores(simulator))) >= 6
+    assert min(map(get_term, list_nodes(simulator))) >= 6
     assert stall_seconds <= 2 * round_seconds

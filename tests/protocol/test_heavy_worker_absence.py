@@ -1,16 +1,15 @@
 """The absence of a worker with most of the objective's weight overweights no other worker."""
 
 from dataclasses import replace
-from types import SimpleNamespace
 
 import numpy as np
 import pytest
 
 from gradmesh.protocol import Amendment, Member
 from gradmesh.simulation.simulator import Simulator
-from gradmesh.simulation.weight_test import create_topology
+from gradmesh.simulation.weight_test import QuadraticLearner, create_topology
 from tests.protocol.cluster import create_simulator
-from tests.protocol.test_rollback import create_kill, create_training, get_model
+from tests.protocol.slow_jobs import create_kill, create_training, get_model
 
 ROUND_COUNT, HEAVY_INDEX = 1200, 4
 
@@ -25,14 +24,15 @@ def run_job(heavy_weight, faults, member_count=5, is_private=False, **options):
     scenario = create_simulator(topology, ROUND_COUNT, faults, **options).scenario
 
     def create_learner(index):
-        source, optimizer = scenario.create_learner(index)
+        learner = scenario.create_learner(index)
 
         def compute_gradient(task):
-            gradient = source.compute_gradient(task)
-            values = gradient.values * source.center if is_private else gradient.values
+            gradient = QuadraticLearner.compute_gradient(learner, task)
+            values = gradient.values * learner.center if is_private else gradient.values
             return replace(gradient, values=values, weight=weights[index])
 
-        return SimpleNamespace(compute_gradient=compute_gradient), optimizer
+        learner.compute_gradient = compute_gradient
+        return learner
 
     changes = {"create_learner": create_learner, "objective_weights": weights}
     simulator = Simulator(replace(scenario, **changes))
@@ -48,10 +48,10 @@ def test_a_short_absence_keeps_the_fault_free_model(heavy_weight):
     assert simulator.audit().verdict == "passed"
 
 
-def test_an_early_addition_gives_the_model_of_a_job_that_began_with_it():
+def test_a_restore_after_an_addition_gives_the_model_of_a_job_that_began_with_it():
     amendments = [(0.001, Amendment(1, "add", Member(HEAVY_INDEX, "site-0")))]
-    restart = {"kind": "kill", "workers": [0, 1, 2, 3], "start": 0.001, "end": 0.001}
-    simulator = run_job(996.0, [restart], 4, amendments=amendments)
+    amendments.append((0.1, Amendment(2, "restore", Member(0, "site-0"))))
+    simulator = run_job(996.0, [], 4, amendments=amendments)
     np.testing.assert_allclose(get_model(simulator), get_model(run_job(996.0, [])), rtol=0.02)
     assert simulator.audit().verdict == "passed"
 
@@ -64,5 +64,7 @@ def test_a_permanent_absence_is_named():
 def test_a_permanent_absence_does_not_hide_the_deficit_of_another_worker():
     faults = [create_kill(1, 0.3, 0.5), create_kill(2, 0.35), create_kill(HEAVY_INDEX, 0.55)]
     simulator = run_job(996.0, faults, is_private=True)
-    np.testing.assert_allclose(get_model(simulator)[1], get_model(simulator)[0], rtol=0.02)
+    expected_model = get_model(run_job(996.0, faults[1:], is_private=True))
+    # A restore would erase steps of worker 2, so an extension repays the debt.
+    assert get_model(simulator)[1] > 0.98 * expected_model[1]
     assert simulator.audit().missing_workers == (2, HEAVY_INDEX)

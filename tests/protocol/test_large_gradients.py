@@ -6,8 +6,9 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from gradmesh.protocol.defense.calibration import encode_calibration
-from gradmesh.protocol.exchange.blocks import subtract_share
+from gradmesh.protocol import Vector
+from gradmesh.protocol.reduce.blocks import decode_mean
+from gradmesh.protocol.reduce.calibration import encode_calibration
 from gradmesh.simulation.simulator import Simulator
 from gradmesh.simulation.weight_test import create_topology
 from gradmesh.training.config import TrainingConfig
@@ -17,12 +18,15 @@ ROUND_COUNT, RATE = 20, 0.05
 
 
 @dataclasses.dataclass
-class ScaledSource:
-    source: object
+class ScaledLearner:
+    learner: object
     scale: float
 
+    def __getattr__(self, name):
+        return getattr(self.learner, name)
+
     def compute_gradient(self, task):
-        gradient = self.source.compute_gradient(task)
+        gradient = self.learner.compute_gradient(task)
         values, loss = gradient.values * np.float32(self.scale), gradient.loss * self.scale
         return dataclasses.replace(gradient, values=values, loss=loss)
 
@@ -31,15 +35,14 @@ def run_scaled_job(topology, get_scale, learning_rate, faults=()):
     training = TrainingConfig(
         rounds=ROUND_COUNT, optimizer="sgd", schedule="constant", learning_rate=learning_rate
     )
-    settings = replace(create_settings(ROUND_COUNT), has_custom_loss=True)
+    settings = replace(create_settings(ROUND_COUNT), has_unbounded_gradients=True)
     options = {"settings": settings, "training": training}
     scenario = create_simulator(topology, faults=faults, **options).scenario
 
     def create_learner(index):
-        source, optimizer = scenario.create_learner(index)
-        return ScaledSource(source, get_scale(index)), optimizer
+        return ScaledLearner(scenario.create_learner(index), get_scale(index))
 
-    scaled = dataclasses.replace(scenario, create_learner=create_learner, core_types={})
+    scaled = dataclasses.replace(scenario, create_learner=create_learner, node_types={})
     simulator = Simulator(scaled)
     simulator.run_until_finished()
     audit = simulator.audit()
@@ -84,9 +87,7 @@ def test_an_injected_attack_scales_a_large_gradient():
     assert simulator.audit().clipped_workers == (7,)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is clipped at 262,144")
 def test_the_calibration_has_a_large_zero_label_gradient():
-    gradient, zeros = np.full(64, 1e7, np.float32), np.zeros(64, np.float32)
-    shares = encode_calibration(gradient, zeros, np.zeros(0, np.intp))
-    decoded = -subtract_share(zeros, shares[: len(shares) // 2])
-    np.testing.assert_allclose(decoded, gradient, rtol=0.01)
+    calibration = encode_calibration(1, np.full(64, 1e7, np.float32), np.zeros(64, np.float32))
+    decoded = decode_mean(Vector(calibration.share, calibration.shift), 1, 64, np.float32)
+    np.testing.assert_allclose(decoded, 1e7, rtol=0.01)

@@ -3,7 +3,7 @@
 from gradmesh.protocol import InfluenceConfig, ProtocolSettings
 from gradmesh.simulation.faults import DiskLoss
 from gradmesh.simulation.weight_test import create_topology
-from tests.protocol.cluster import create_simulator, list_cores, run_until
+from tests.protocol.cluster import create_simulator, list_nodes, run_until
 
 MEMBER_COUNT, TRIAL_COUNT = 200, 5
 
@@ -12,7 +12,7 @@ def test_a_late_worker_finds_any_restarted_worker_within_its_linger_time():
     settings = ProtocolSettings(rounds=3, influence=InfluenceConfig(enabled=False))
     simulator = create_simulator(create_topology([MEMBER_COUNT]), settings=settings)
     simulator.run_until_finished()
-    run_until(simulator, lambda: not list_cores(simulator))
+    run_until(simulator, lambda: not list_nodes(simulator))
     running_indexes = set()
     simulator.schedule.is_held_down = lambda index: index not in running_indexes
     for trial in range(TRIAL_COUNT):
@@ -35,10 +35,10 @@ def test_a_late_worker_finds_any_restarted_worker_within_its_linger_time():
 
 def test_a_worker_that_never_ran_gets_the_model_of_a_job_that_waited_to_start():
     settings = ProtocolSettings(rounds=3, influence=InfluenceConfig(enabled=False))
-    quorum_size, start_count = 106, 116
-    faults = [{"kind": "kill", "workers": list(range(quorum_size, MEMBER_COUNT))}]
+    minority_size, start_count = 105, 116
+    faults = [{"kind": "kill", "workers": list(range(minority_size, MEMBER_COUNT))}]
     simulator = create_simulator(create_topology([MEMBER_COUNT]), faults=faults, settings=settings)
-    running_indexes = set(range(quorum_size))
+    running_indexes = set(range(minority_size))
     simulator.schedule.is_held_down = lambda index: index not in running_indexes
 
     def start_worker(index):
@@ -47,10 +47,10 @@ def test_a_worker_that_never_ran_gets_the_model_of_a_job_that_waited_to_start():
         return simulator.workers[index]
 
     simulator.queue.run_for(1.5 * settings.network.start_timeout_seconds)
-    assert {core.relay.version.id.number for core in list_cores(simulator)} == {0}
-    for index in range(quorum_size, start_count):
+    assert {node.state.entry.index for node in list_nodes(simulator)} == {0}
+    for index in range(minority_size, start_count):
         start_worker(index)
-    run_until(simulator, lambda: not list_cores(simulator), 400)
+    run_until(simulator, lambda: not list_nodes(simulator), 400)
     assert simulator.read_states().keys() == set(range(start_count))
     expected = simulator.get_final_models()[0].tobytes()
 
@@ -63,7 +63,7 @@ def test_a_worker_that_never_ran_gets_the_model_of_a_job_that_waited_to_start():
 
         run_until(simulator, late.has_final_model, settings.network.linger_seconds)
 
-        assert late.core.relay.version.state.model.tobytes() == expected
+        assert late.final_model.tobytes() == expected
         running_indexes.clear()
         late.kill(is_power_loss=False)
         finished.kill(is_power_loss=False)

@@ -3,25 +3,21 @@
 from collections import Counter
 
 import pytest
-from msgspec.structs import replace
 
-from gradmesh.protocol import Send, TreePlan, WorkerCore
-from gradmesh.protocol.exchange.tally import get_listed_mask
-from gradmesh.protocol.exchange.versions import VersionId
-from gradmesh.protocol.membership.roster import encode_mask, list_indexes
+from gradmesh.protocol import TreePlan, decode_mask, list_indexes
 from gradmesh.simulation.scenario import Timing
 from gradmesh.simulation.weight_test import create_topology
 from tests.protocol.cluster import (
     assert_equal_weights,
     create_simulator,
     find_leader,
-    get_final_header,
-    list_cores,
+    get_final_state,
     list_events,
+    list_nodes,
     run_to_position,
     run_until,
 )
-from tests.protocol.test_terms import create_roster
+from tests.protocol.test_cosigning import create_roster
 
 TOPOLOGY = create_topology([8, 12, 6], {0: [0], 1: [0, 1], 2: [0, 2]})
 ROSTER = create_roster(TOPOLOGY)
@@ -29,13 +25,8 @@ LEADER = ROSTER.get_leader(1)
 # An honest round takes 0.06 s, and a leader that stalls keeps its term for about 3 s.
 ROUND_SECONDS, TIMEOUT_SECONDS = 0.06, 3.5
 
-
-def find_site_head(is_pull):
-    plan = TreePlan(ROSTER, 1, ROSTER.mask, is_pull=is_pull)
-    return [25, *plan.list_ancestors(25)][-2]
-
-
-AGGREGATOR, RELAY = find_site_head(is_pull=False), find_site_head(is_pull=True)
+AGGREGATOR = [25, *TreePlan(ROSTER, 1, ROSTER.mask).list_ancestors(25)][-2]
+OMISSION = {"kind": "omitted_share", "peers": list(range(20, 26))}
 
 
 def create_job(*arguments, **options):
@@ -43,38 +34,21 @@ def create_job(*arguments, **options):
     return create_simulator(TOPOLOGY, *arguments, timing=Timing(restart_seconds=0), **options)
 
 
-def create_lying_core(state=None, **fields):
-    """Return a core that sends `fields` and the link `state` from its fifth version on."""
-
-    class LyingCore(WorkerCore):
-        def poll(self, now):
-            for action in (actions := super().poll(now)):
-                if isinstance(action, Send) and self.relay.version.id.number >= 5:
-                    action.message.state = replace(action.message.state, **(state or {}))
-                    for name, value in fields.items():
-                        setattr(action.message, name, value)
-            return actions
-
-    return LyingCore
-
-
-class OmittingCore(WorkerCore):
-    """From the fifth version, it drops the pushes that have a worker of the last site."""
-
-    def handle_message(self, peer, is_dialed, message, now):
-        if peer >= 20 and self.relay.version.id.number >= 5:
-            message.push = None
-        super().handle_message(peer, is_dialed, message, now)
+def create_attacked_job(attacker, *attacks, rounds=300, **options):
+    """The attacks begin in the fifth round."""
+    faults = [{"workers": [attacker], "start": 5 / rounds, **attack} for attack in attacks]
+    return create_job(rounds, faults, **options)
 
 
 def count_omissions(simulator, position):
-    """Run to `position`, and return how many versions have left each worker out."""
+    """Run to `position`, and return how many entries have left each worker out."""
     masks = {}
     while not masks or max(masks) < position:
         assert simulator.queue.now < 60
         simulator.step()
-        for version in (core.relay.version for core in list_cores(simulator)):
-            masks[version.id.number] = get_listed_mask(version.state.tally) or ROSTER.mask
+        for state in (node.state for node in list_nodes(simulator)):
+            if state.header and state.header.round_sum:
+                masks[state.plan.round] = decode_mask(state.header.round_sum.contributors)
     return Counter(i for mask in masks.values() for i in list_indexes(ROSTER.mask & ~mask))
 
 
@@ -84,24 +58,24 @@ def count_elections(simulator):
 
 
 def test_workers_leave_an_aggregator_that_omits_them():
-    simulator = create_job(core_types={AGGREGATOR: OmittingCore})
+    simulator = create_attacked_job(AGGREGATOR, OMISSION)
     aggregator = simulator.workers[AGGREGATOR]
-    run_until(simulator, lambda: aggregator.core and aggregator.core.control.router.children)
+    run_until(simulator, lambda: aggregator.node and aggregator.node.roles.router.children)
     assert not count_omissions(simulator, 25)
-    assert not aggregator.core.control.router.children
+    assert not aggregator.node.roles.router.children
 
 
-def test_the_last_part_names_whom_it_awaits_so_that_no_version_omits_them():
-    simulator = create_job(30, core_types={AGGREGATOR: OmittingCore})
+def test_an_aggregator_that_omits_workers_does_not_extend_a_short_job():
+    simulator = create_attacked_job(AGGREGATOR, OMISSION, rounds=30)
     simulator.run_until_finished()
-    assert get_final_header(simulator).number == 31 and not simulator.audit().missing_workers
+    assert get_final_state(simulator).plan.round == 30 and not simulator.audit().missing_workers
 
 
-@pytest.mark.parametrize("claims", [{}, {"version_id": VersionId(1, 2**40, 1)}])
-def test_workers_leave_a_relay_that_withholds_versions(claims):
-    simulator = create_job(core_types={RELAY: create_lying_core(version=None, **claims)})
+@pytest.mark.parametrize("claims", [[], [{"kind": "false_state", "field": "version_id"}]])
+def test_workers_leave_a_relay_that_withholds_entries(claims):
+    simulator = create_attacked_job(AGGREGATOR, {"kind": "withheld_message"}, *claims)
     omissions = count_omissions(simulator, 25)
-    del omissions[RELAY]
+    del omissions[AGGREGATOR]
     assert max(omissions.values(), default=0) <= 4 and not count_elections(simulator)
 
 
@@ -118,10 +92,10 @@ def test_a_worker_that_delays_its_pushes_does_not_set_the_pace():
     assert simulator.queue.now - started_at < 1.7 * 40 * ROUND_SECONDS
 
 
-@pytest.mark.parametrize("wait_reason", ["start", "stragglers"])
-def test_a_leader_that_stalls_with_an_excuse_costs_one_timeout(wait_reason):
-    core_type = create_lying_core({"wait_reason": wait_reason}, version=None, complaints=())
-    simulator = create_job(core_types={LEADER: core_type})
+@pytest.mark.parametrize("claims", [[], [{"kind": "false_state", "field": "wait_reason"}]])
+def test_a_leader_that_stalls_with_an_excuse_costs_one_timeout(claims):
+    attacks = ({"kind": "withheld_message", "field": field} for field in ("version", "complaints"))
+    simulator = create_attacked_job(LEADER, *attacks, *claims)
     run_to_position(simulator, 10)
     assert simulator.queue.now < TIMEOUT_SECONDS + 10 * ROUND_SECONDS
 
@@ -151,26 +125,20 @@ def test_long_gradients_are_not_charged_to_the_leader():
 
 
 def test_the_others_complain_for_a_group_that_the_leader_omits():
-    simulator = create_job(core_types={LEADER: OmittingCore})
-    assert max(count_omissions(simulator, 45).values()) <= 25
+    simulator = create_attacked_job(LEADER, OMISSION)
+    assert max(count_omissions(simulator, 45).values(), default=0) <= 25
     assert count_elections(simulator) == 1
 
 
-@pytest.mark.parametrize("next_term", [None, 9])
-def test_a_leader_can_neither_stay_nor_choose_its_successor(next_term):
-    class UsurpingCore(WorkerCore):
-        def _poll_roles(self, now):
-            self.control.handover.next_term = next_term
-            super()._poll_roles(now)
-
-    assert ROSTER.get_leader(9) == LEADER
-    options = {"network": {"reroute_rounds": 2}, "core_types": {LEADER: UsurpingCore}}
-    simulator = create_job(**options)
+@pytest.mark.parametrize("field", ["no_successor", "successor"])
+def test_a_leader_can_neither_stay_nor_choose_its_successor(field):
+    attack = {"kind": "false_decision", "field": field, "start": 0}
+    simulator = create_attacked_job(LEADER, attack, network={"reroute_rounds": 2})
     run_until(simulator, lambda: count_elections(simulator) == 1, 45 * ROUND_SECONDS)
     assert f"worker {ROSTER.get_leader(2)} leads term 0.2" in list_events(simulator, "election")
 
 
-def test_an_entry_with_an_invented_version_stops_no_leader():
+def test_a_vote_for_an_invented_entry_stops_no_leader():
     fault = {"kind": "false_entry", "workers": [25], "field": "version", "start": 0.02}
     simulator = create_job(faults=[fault], network={"reroute_rounds": 10})
     run_to_position(simulator, 25)
@@ -178,19 +146,19 @@ def test_an_entry_with_an_invented_version_stops_no_leader():
 
 
 def test_a_false_mask_does_not_make_workers_exit_before_a_restarted_one_has_the_model():
-    core_type = create_lying_core({"finished": encode_mask(ROSTER.mask)})
+    attack = {"kind": "false_state", "field": "finished"}
     network = {"liveness_timeout_seconds": 0.5}
-    simulator = create_job(40, core_types={LEADER: core_type}, network=network)
+    simulator = create_attacked_job(LEADER, attack, rounds=40, network=network)
     run_to_position(simulator, 40)
-    while not simulator.workers[LEADER].core.control.completion.final:
+    while not simulator.workers[LEADER].node.committed_state.plan.is_final:
         simulator.queue.run_for(0.001)
     assert not simulator.workers[8].has_final_model()
     simulator.schedule.is_held_down = (held_indexes := {8}).__contains__
     simulator.workers[8].kill(is_power_loss=False)
     simulator.queue.run_for(2)
-    assert len(list_cores(simulator)) == 25
+    assert len(list_nodes(simulator)) == 25
     held_indexes.clear()
     simulator.workers[8].schedule_start()
-    run_until(simulator, lambda: len(list_cores(simulator)) == 1, 3)
+    run_until(simulator, lambda: len(list_nodes(simulator)) == 1, 3)
     assert len(simulator.get_final_models()) == 26
     assert_equal_weights(simulator)

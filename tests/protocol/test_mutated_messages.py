@@ -8,10 +8,9 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from gradmesh.protocol import Push, decode_message
-from gradmesh.protocol.exchange.transcripts import sign_push
-from gradmesh.protocol.exchange.versions import Delta, RoundTimes
-from gradmesh.protocol.signatures import sign_struct
+from gradmesh.protocol import SignedHeader, Vote, compute_digest, decode_packet
+from gradmesh.protocol.wire.messages import Notice, ViewChange
+from gradmesh.protocol.wire.signatures import Envelope, sign_statement
 from gradmesh.simulation.signer import KeyedHashSigner
 from gradmesh.simulation.weight_test import create_topology
 from tests.protocol.cluster import create_simulator, run_until
@@ -44,16 +43,23 @@ def mutate_value(value, rng, index):
 
 
 def mutate_struct(struct, rng, index):
-    fields, signer = msgspec.structs.asdict(struct), KeyedHashSigner(index)
+    signer = KeyedHashSigner(index)
+    if isinstance(struct, Envelope) and rng.random() < 0.8:
+        for statement_type in (Vote, ViewChange, Notice):
+            if signer.verify(index, statement_type.__name__, struct.content, struct.signature):
+                statement = msgspec.msgpack.decode(struct.content, type=statement_type)
+                return sign_statement(signer, index, mutate_struct(statement, rng, index))
+    if isinstance(struct, SignedHeader) and rng.random() < 0.8:
+        signed = replace(
+            struct, content=msgspec.msgpack.encode(mutate_struct(struct.header, rng, index))
+        )
+        signature = signer.sign("Header", compute_digest(signed.content))
+        return replace(signed, signatures=struct.signatures | {index: signature})
+    fields = msgspec.structs.asdict(struct)
     weights = [len(msgspec.msgpack.encode(value)) ** 0.7 for value in fields.values()]
     [name] = rng.choices(list(fields), weights)
     value = None if rng.random() < 0.05 else mutate_value(fields[name], rng, index)
-    struct = replace(struct, **{name: value})
-    if name == "signature" or fields.get("index", index) != index:
-        return struct
-    if isinstance(struct, Push) and isinstance(struct.share, bytes | memoryview | None):
-        return sign_push(signer, struct)
-    return sign_struct(signer, struct) if "index" in fields else struct
+    return replace(struct, **{name: value})
 
 
 def run_mutated_job(seed, rate=0.3):
@@ -65,7 +71,7 @@ def run_mutated_job(seed, rate=0.3):
 
     def transmit_mutated(sender, receiver, is_request, payload):
         if sender == attacker and rng.random() < rate:
-            payload = msgspec.msgpack.encode(mutate_value(decode_message(payload), rng, attacker))
+            payload = msgspec.msgpack.encode(mutate_value(decode_packet(payload), rng, attacker))
         transmit(sender, receiver, is_request, payload)
 
     simulator.transmit = transmit_mutated
@@ -76,18 +82,9 @@ def run_mutated_job(seed, rate=0.3):
 
 @pytest.mark.parametrize("seed", range(2))
 def test_mutated_messages_harm_no_honest_worker(seed):
-    simulator, attacker, honest = run_mutated_job(seed)
-    states = simulator.read_states()
-    models = np.array([states[worker.index].version.state.model for worker in honest])
+    _, attacker, honest = run_mutated_job(seed)
+    models = np.array([worker.final_model for worker in honest])
     assert np.isfinite(models).all() and (models == models[0]).all()
     for log in (log for worker in honest for _, log in worker.events):
         if log.event in ("invalid_message", "refused_version"):
             assert f" {attacker}: " in log.message
-
-
-@pytest.mark.parametrize("field", ["times", "validation_losses", "contributions"])
-def test_a_delta_cannot_inflate_the_tally(field):
-    data = b"\xff" * 150_000
-    delta = Delta(**{field: RoundTimes(late=data) if field == "times" else data})
-    with pytest.raises(ValueError, match="length <="):
-        msgspec.msgpack.decode(msgspec.msgpack.encode(delta), type=Delta)

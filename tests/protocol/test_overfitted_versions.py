@@ -44,18 +44,17 @@ def write_rare_label_job(directory):
 def assert_best_version_is_returned(job_path, monkeypatch):
     validated_models = {}
 
-    class RecordingSource:
-        def __init__(self, source):
-            self.source = source
+    def create_recording_learner(*arguments, **options):
+        learner = create_worker_learner(*arguments, **options)
+        compute_gradient = learner.compute_gradient
 
-        def compute_gradient(self, task):
+        def record_model(task):
             if task.needs_validation:
-                validated_models[task.position] = task.model.copy()
-            return self.source.compute_gradient(task)
+                validated_models[task.position] = learner.get_parameters().copy()
+            return compute_gradient(task)
 
-    def create_recording_learner(*arguments):
-        source, optimizer = create_worker_learner(*arguments)
-        return RecordingSource(source), optimizer
+        learner.compute_gradient = record_model
+        return learner
 
     monkeypatch.setattr(job_simulation, "create_worker_learner", create_recording_learner)
     report, manifest = job_simulation.simulate_job(job_path), check_job(job_path).manifest

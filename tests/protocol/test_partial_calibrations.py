@@ -1,4 +1,4 @@
-"""Workers that are late for a calibration round must not change the radius of the clip."""
+"""Workers that are late for a calibration must not change the radius of the clip."""
 
 import dataclasses
 
@@ -6,19 +6,19 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from gradmesh.kernels.shares import FIXED_POINT_SCALE
-from gradmesh.protocol.defense.calibration import compute_calibration, encode_calibration
-from gradmesh.protocol.defense.medians import WorkerMedians
-from gradmesh.protocol.exchange.totals import Total
-from gradmesh.protocol.exchange.versions import Calibration, create_initial_version
-from gradmesh.simulation.weight_test import QuadraticSource, create_topology
+from gradmesh.protocol import Vector
+from gradmesh.protocol.reduce.blocks import decode_mean
+from gradmesh.protocol.reduce.calibration import encode_calibration, remove_sampling_error
+from gradmesh.protocol.wire.medians import WorkerMedians
+from gradmesh.simulation.weight_test import QuadraticLearner, create_topology
 from tests.protocol.cluster import create_settings, create_simulator, find_leader, run_to_position
+from tests.protocol.parents import CONTEXT, create_context
 
 WORKER_COUNT = 20
 
 
 def test_late_workers_do_not_raise_the_weight_of_an_attacker(monkeypatch):
-    compute_gradient = QuadraticSource.compute_gradient
+    compute_gradient = QuadraticLearner.compute_gradient
 
     def ignore_labels(source, task):
         """The zero-label gradients then cancel, so the sampling error dominates their mean."""
@@ -26,10 +26,9 @@ def test_late_workers_do_not_raise_the_weight_of_an_attacker(monkeypatch):
 
     def run_and_get_weight(position):
         run_to_position(simulator, position)
-        version = simulator.workers[find_leader(simulator)].core.relay.version
-        return version.state.model[0] * WORKER_COUNT
+        return simulator.workers[find_leader(simulator)].learner.get_parameters()[0] * WORKER_COUNT
 
-    monkeypatch.setattr(QuadraticSource, "compute_gradient", ignore_labels)
+    monkeypatch.setattr(QuadraticLearner, "compute_gradient", ignore_labels)
     sites, members = create_topology([WORKER_COUNT])
     simulator = create_simulator(
         (sites, [replace(member, gradient_scale=10.0) for member in members]),
@@ -53,18 +52,20 @@ def test_a_calibration_follows_a_change_that_exceeds_its_sampling_error(
 ):
     """`deviation` is the distance of a typical worker's zero-label gradient from the mean."""
     model, previous, gradient = np.zeros(2), np.array([4.0, 0]), np.array([4.0, change])
-    calibration = Calibration(encode_calibration(previous, model, []), b"")
-    version = dataclasses.replace(create_initial_version(model), calibration=calibration)
-    totals = [
-        Total(0, 0, 0, 1.0, 0, 0.0, is_calibration=index >= late_count)
-        for index in range(WORKER_COUNT)
-    ]
-    energy = (gradient @ gradient + deviation**2) * FIXED_POINT_SCALE**2
-    mean, medians = gradient * (1 - late_count / WORKER_COUNT), WorkerMedians((energy,), 1, 0, 0)
+    calibration = encode_calibration(WORKER_COUNT, previous, model)
+    context = create_context(
+        CONTEXT.roster.membership, CONTEXT.settings, 2, calibration=calibration
+    )
+    medians = WorkerMedians((gradient @ gradient + deviation**2,), 1, 0, 0)
+    partial = replace(
+        encode_calibration(WORKER_COUNT - late_count, gradient, model), medians=medians
+    )
 
-    result = compute_calibration(mean, totals, medians, version, create_settings(200))
+    result = remove_sampling_error(partial, WORKER_COUNT, context)
 
     if expected_change is None:
         assert result is None
     else:
-        np.testing.assert_allclose(result, [4, expected_change], atol=0.05)
+        np.testing.assert_allclose(
+            decode_mean(Vector(result.share), 1, 2, float), [4, expected_change], atol=0.05
+        )

@@ -1,7 +1,6 @@
 """The loss under an attack, if each shard has merchants that no other has."""
 
 import numpy as np
-import pytest
 
 from gradmesh.simulation.job_simulation import simulate_job
 
@@ -15,20 +14,11 @@ def write_rows(path, shard_indexes, generator):
     np.savetxt(path, rows, "%s", ",", header="merchant,a,label", comments="")
 
 
-EXCEEDS_BOUND = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="no honest gradient has the attacker's keys"
-)
-
-
-@pytest.mark.parametrize(
-    "first_shard_index",
-    [pytest.param(1, id="honest_rows"), pytest.param(0, id="all_rows", marks=EXCEEDS_BOUND)],
-)
-def test_flipped_labels_stay_within_the_bound(tmp_path, first_shard_index):
+def test_flipped_labels_stay_within_the_bound_on_the_honest_rows(tmp_path):
     generator = np.random.default_rng(0)
     for index in range(20):
         write_rows(tmp_path / f"shard-{index}.csv", np.full(3000, index), generator)
-    write_rows(tmp_path / "holdout.csv", np.arange(first_shard_index, 20).repeat(2000), generator)
+    write_rows(tmp_path / "holdout.csv", np.arange(1, 20).repeat(2000), generator)
     job_path, faults_path = tmp_path / "job.toml", tmp_path / "faults.toml"
     job_path.write_text(
         '[data]\nshards = "shard-*"\nholdout = "holdout.csv"\n[training]\nrounds = 100\n'

@@ -1,28 +1,32 @@
 """What workers report about the members and the result."""
 
-import numpy as np
 import pytest
 
 from gradmesh.monitoring.history import read_history
 from gradmesh.monitoring.recorder import HistoryRecorder
-from gradmesh.protocol import create_state, create_status, import_model, select_typical_state
+from gradmesh.protocol import create_status
 from gradmesh.simulation.faults import DiskCorruption, DiskLoss, PowerLoss, Stall
-from gradmesh.simulation.scenario import Timing
 from gradmesh.simulation.weight_test import create_topology
 from tests.protocol.cluster import (
     create_simulator,
     find_leader,
-    list_cores,
+    list_nodes,
     run_to_position,
     run_until,
 )
-from tests.protocol.test_imports import FINISHED, create_imported_simulator
-from tests.protocol.test_recovery import NETWORK, amend_job, start_job, start_workers, stop_workers
+from tests.protocol.operations import NETWORK, amend_job, start_job, start_workers, stop_workers
+
+
+def restart_finished_worker(worker_count):
+    simulator = start_job(worker_count, rounds=30)
+    run_until(simulator, lambda: not list_nodes(simulator))
+    simulator.workers[0].kill(is_power_loss=False)
+    run_until(simulator, simulator.workers[0].has_final_model)
+    return simulator
 
 
 def test_a_member_that_was_added_after_the_end_is_missing():
-    simulator = start_job(3, rounds=30)
-    simulator.run_until_finished()
+    simulator = restart_finished_worker(3)
 
     amend_job(simulator, "add", 3)
 
@@ -31,25 +35,23 @@ def test_a_member_that_was_added_after_the_end_is_missing():
 
 
 @pytest.mark.parametrize("action", ["remove", "revoke"])
-def test_a_member_that_was_removed_after_the_end_is_missing(action):
-    simulator = start_job(3, rounds=30)
-    simulator.run_until_finished()
+def test_a_member_that_was_removed_after_the_end_is_named(action):
+    simulator = restart_finished_worker(3)
 
     amend_job(simulator, action, 2)
 
-    audit = simulator.workers[0].get_status().audit
-    assert (audit.verdict, audit.missing_workers) == ("incomplete", (2,))
+    assert simulator.workers[0].get_status().removed_workers == {2: 30}
 
 
 def get_member_states(simulator):
-    statuses = (simulator.workers[core.index].get_status() for core in list_cores(simulator))
+    statuses = (simulator.workers[node.index].get_status() for node in list_nodes(simulator))
     return {tuple(member.state for member in status.members) for status in statuses}
 
 
 @pytest.mark.parametrize("training_count", [0, 2])
 def test_every_waiting_worker_knows_the_recovering_ones(training_count):
     simulator = start_job(10)
-    stop_workers(simulator, range(training_count, 10))
+    stop_workers(simulator, range(training_count, 10), PowerLoss)
     simulator.queue.run_for(4)
     start_workers(simulator, range(training_count, 4))
     simulator.queue.run_for(4)
@@ -61,36 +63,27 @@ def test_every_waiting_worker_knows_the_recovering_ones(training_count):
     run_until(simulator, lambda: get_member_states(simulator) == {("training",) * 10})
 
 
-def test_a_recovering_worker_lists_the_committed_round_of_its_stored_version():
+def test_a_recovering_worker_lists_the_committed_round_of_its_stored_log():
     simulator = start_job(3)
     run_to_position(simulator, 40)
     worker = simulator.workers[2]
-    published_round = worker.core.reported_round
-    run_until(
-        simulator,
-        lambda: (
-            worker.core.committer.durable.version.header.progress.committed_round >= published_round
-        ),
-    )
-    stop_workers(simulator, range(3))
+    published_round = worker.node.reported_round
+    run_until(simulator, lambda: worker.node.reported_round > published_round)
+    stop_workers(simulator, range(3), PowerLoss)
     start_workers(simulator, [2])
     simulator.queue.run_for(4)
 
-    status = create_status(worker.core)
+    status = create_status(worker.node)
     assert (status.state, status.round) == ("recovering", None)
     assert status.members[2].round >= published_round > 30
 
     start_workers(simulator, [0, 1])
-    run_until(simulator, lambda: worker.core.reported_round is not None)
-    assert worker.core.reported_round >= status.members[2].round
+    run_until(simulator, lambda: worker.node.reported_round is not None)
+    assert worker.node.reported_round >= status.members[2].round
 
 
 def test_a_restarted_finished_worker_shows_exited_ones_as_unreachable():
-    simulator = start_job(4, rounds=30)
-    run_until(simulator, lambda: not list_cores(simulator))
-    simulator.workers[0].kill(is_power_loss=False)
-    start_workers(simulator, [0])
-    run_until(simulator, lambda: list_cores(simulator))
+    simulator = restart_finished_worker(4)
 
     for _ in range(5):
         simulator.queue.run_for(1)
@@ -100,30 +93,13 @@ def test_a_restarted_finished_worker_shows_exited_ones_as_unreachable():
 @pytest.mark.parametrize("dials", [{0: [0], 1: [0], 2: [1]}, {0: [1], 1: [1], 2: [1]}])
 def test_workers_behind_a_revoked_relay_wait(dials):
     topology = create_topology([3, 1, 2], dials)
-    simulator = create_simulator(topology, 10_000, network=NETWORK, amendments=[])
+    simulator = create_simulator(topology, 10_000, network=NETWORK)
     run_to_position(simulator, 10)
 
     amend_job(simulator, "revoke", 3)
 
     run_until(simulator, lambda: simulator.workers[5].get_status().term.wait_reason == "quorum")
-    assert len(simulator.read_states()[5].amendments) == 1
-
-
-def test_a_finished_import_has_no_weights_and_no_error():
-    simulator = create_imported_simulator("flat", dict.fromkeys(range(6), FINISHED))
-    simulator.run_until_finished()
-
-    status = simulator.workers[0].get_status()
-
-    assert {status.audit.relative_error, *(m.applied_weight for m in status.members)} == {None}
-
-
-def test_the_typical_import_has_the_missing_workers_of_the_majority():
-    def create_import(index):
-        state = create_state("job", index, model := np.ones(3, np.float32))
-        return import_model(state, model, {index, 1, 2}, number=9, position=9, is_final=True)
-
-    assert select_typical_state(list(map(create_import, range(3)))).owner.index == 1
+    assert len(simulator.read_states()[5].hard_state.amendments) == 1
 
 
 def list_unreachable_workers(simulator):
@@ -167,9 +143,7 @@ def test_a_finding_survives_a_power_loss(fault_type):
 
 
 def test_a_restarted_finished_worker_lingers_for_one_that_has_lost_its_disk():
-    simulator = start_job(3, rounds=30)
-    run_until(simulator, lambda: not list_cores(simulator))
-    simulator.workers[0].kill(is_power_loss=False)
+    simulator = restart_finished_worker(3)
     stop_workers(simulator, [1], DiskLoss)
     simulator.queue.run_for(10)
 
@@ -178,24 +152,15 @@ def test_a_restarted_finished_worker_lingers_for_one_that_has_lost_its_disk():
     run_until(simulator, simulator.workers[1].has_final_model, 10)
 
 
-@pytest.mark.parametrize("seed", range(12))
-def test_late_workers_get_a_model_from_workers_with_different_imports(seed):
-    numbers = dict.fromkeys(range(6), 100) | dict.fromkeys(range(3), FINISHED)
-    timing = Timing(jitter=0.9, restart_seconds=0.005)
-    simulator = create_imported_simulator("flat", numbers, seed=seed, timing=timing)
-
-    run_until(simulator, lambda: all(w.has_final_model() for w in simulator.workers.values()), 10)
-
-
 def test_the_history_is_written_although_no_round_ends(tmp_path, monkeypatch):
     simulator = start_job(3)
     worker = simulator.workers[0]
     monkeypatch.setattr("gradmesh.monitoring.recorder._WRITE_INTERVAL_SECONDS", 0)
     recorder = HistoryRecorder(tmp_path, "job", worker.get_status)
-    recorder.record_if_due(round_number := worker.get_status().round)
+    recorder.record_if_due(worker.get_status().round)
     stop_workers(simulator, [1, 2])
     simulator.queue.run_for(2)
 
-    recorder.record_if_due(round_number)
+    recorder.write_if_due()
 
     assert read_history(tmp_path, "job").status.audit.missing_workers == (1, 2)

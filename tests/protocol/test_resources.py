@@ -10,12 +10,12 @@ from msgspec.structs import replace
 
 from gradmesh.protocol import InfluenceConfig, Push
 from gradmesh.simulation.weight_test import create_topology
-from gradmesh.storage.segments import FILE_NAMES
 from tests.protocol.cluster import (
     create_settings,
     create_simulator,
+    find_leader,
     get_term,
-    list_cores,
+    list_nodes,
     run_to_position,
 )
 
@@ -35,25 +35,25 @@ def measure_retained_bytes(root):
 
 
 @pytest.mark.parametrize("enabled", [False, True])
-def test_a_leader_retains_no_input_from_its_term_as_an_aggregator(enabled):
+def test_a_leader_retains_no_push_of_an_earlier_term(enabled):
     settings = create_settings(100, reroute_rounds=3)
     settings = replace(settings, influence=InfluenceConfig(enabled=enabled))
     simulator = create_simulator(create_topology([13, 13]), settings=settings)
     for position in range(4, 14):
         run_to_position(simulator, position)
-        for core in (core for core in list_cores(simulator) if core.root and core.root.has_stepped):
-            entries = [x.entries[0] for x in list_retained_objects(core) if isinstance(x, Push)]
-            assert {e.term for e in entries if e.index != core.index} == {get_term(core)}
+        node = simulator.workers[find_leader(simulator)].node
+        pushes = [item for item in list_retained_objects(node) if isinstance(item, Push)]
+        assert all(p.votes[p.sender].term >= get_term(node) for p in pushes)
 
 
 def test_memory_and_logs_level_off_under_rerouting_with_one_worker_down():
-    faults = [{"kind": "kill", "workers": [3], "start": 0.01}]
-    topology = create_topology([4, 16], {0: [0], 1: [0, 1]})
-    simulator = create_simulator(topology, 400, faults, network={"reroute_rounds": 2})
+    faults = [{"kind": "kill", "workers": [3], "start": 0.001}]
+    topology = create_topology([2, 3], {0: [0], 1: [0, 1]})
+    simulator = create_simulator(topology, 10_000, faults, network={"reroute_rounds": 2})
     sizes = []
-    for position in (40, 80):
+    for position in (900, 1412):
         run_to_position(simulator, position)
         disks = [worker.disk for worker in simulator.workers.values()]
-        log_bytes = sum(disk.get_size(name) for disk in disks for name in FILE_NAMES)
-        sizes.append([measure_retained_bytes(list_cores(simulator)), log_bytes])
+        log_bytes = sum(disk.get_size(name) for disk in disks for name in disk.list_names())
+        sizes.append([measure_retained_bytes(list_nodes(simulator)), log_bytes])
     np.testing.assert_array_less(sizes[1], 1.1 * np.array(sizes[0]))

@@ -1,4 +1,4 @@
-"""A child's entries can get its restored parent admitted before that has synced a new round."""
+"""A restored aggregator forwards its child's pushes before it has synced a current round."""
 
 import pytest
 
@@ -10,9 +10,9 @@ AGGREGATOR_INDEX = 3
 CHAIN = create_topology([3, 1, 1], {0: [0], 1: [0], 2: [1]})
 
 
-@pytest.mark.parametrize("seed", range(2))
-def test_a_restored_aggregator_publishes_no_round_until_it_has_synced_a_current_one(seed):
-    simulator = create_simulator(CHAIN, 10_000, network={"reroute_rounds": 10_000}, seed=seed)
+@pytest.mark.parametrize("synced_count", [3, 4])
+def test_a_restored_aggregator_publishes_no_round_until_it_has_synced_a_current_one(synced_count):
+    simulator = create_simulator(CHAIN, 10_000, network={"reroute_rounds": 10_000})
     worker = simulator.workers[AGGREGATOR_INDEX]
     restore = DiskRollback(workers=(AGGREGATOR_INDEX,), end=1.0)
     stall = Stall(workers=(AGGREGATOR_INDEX,), operation="sync")
@@ -23,16 +23,14 @@ def test_a_restored_aggregator_publishes_no_round_until_it_has_synced_a_current_
     simulator.inject_fault(restore)
     simulator.queue.run_for(3)
 
-    def stall_after_first_commit(core):
-        del worker._finish_commit
-        worker._finish_commit(core)
-        simulator.inject_fault(stall)
-
-    worker._finish_commit = stall_after_first_commit
+    sync_count = worker.disk.sync_count + synced_count
     simulator.remove_fault(restore)
-    run_until(simulator, lambda: worker.core and not worker.core.admission.nonce)
+    while worker.disk.sync_count < sync_count:
+        simulator.queue.run_for(1e-4)
+    simulator.inject_fault(stall)
+    simulator.queue.run_for(3)
 
-    assert worker.core.committer.durable.round < published_round
+    assert worker.read_state().published_round < published_round
     assert worker.get_status().round is None
     simulator.remove_fault(stall)
     run_until(simulator, lambda: worker.get_status().round is not None)

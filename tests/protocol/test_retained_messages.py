@@ -1,18 +1,12 @@
 """What a peer sends occupies no more memory than an honest peer's pushes."""
 
-import pytest
 from msgspec import inspect
-from msgspec.structs import replace
 
-from gradmesh.protocol import Push, Send, WorkerCore
-from gradmesh.protocol.exchange.spot_checks import InputBatch, InputRequest
-from gradmesh.protocol.exchange.transcripts import Receipt
-from gradmesh.protocol.messages import LinkState
+from gradmesh.protocol import Node, Push, Send, Stripe
+from gradmesh.protocol.wire.messages import PeerState, Submission
 from gradmesh.simulation.weight_test import create_topology
-from tests.protocol.cluster import create_simulator, list_cores, run_to_position
-from tests.protocol.parents import LEADER, LIAR, OTHERS, create_parent, create_push
+from tests.protocol.cluster import create_simulator, list_nodes, run_to_position
 from tests.protocol.test_resources import list_retained_objects
-from tests.protocol.test_spot_checks import CheckedAggregator
 
 PADDING = bytes(2**18)
 
@@ -23,48 +17,23 @@ def count_large_buffers(root):
     return sum(isinstance(item, bytes) and len(item) >= len(PADDING) for item in buffers)
 
 
-@pytest.mark.parametrize("field", ["push", "copies"])
-def test_the_padding_of_a_message_is_not_retained(field):
-    class PaddingCore(WorkerCore):
+def test_the_padding_of_a_packet_is_not_retained():
+    class PaddingNode(Node):
         def poll(self, now):
-            for action in (actions := super().poll(now)):
-                if isinstance(action, Send) and getattr(action.message, field):
-                    action.message.optimizer_state = PADDING
-                    padded_messages.append(action)
+            actions = super().poll(now)
+            for packet in (action.packet for action in actions if isinstance(action, Send)):
+                if any(isinstance(message, Submission) for message in packet.messages):
+                    packet.messages += (Stripe(b"", 0, PADDING),)
+                    padded_messages.append(packet)
             return actions
 
     # Worker 20 is the only one that its site can dial, so it aggregates in every term.
     topology, padded_messages = create_topology([7, 7, 6, 6], outbound_only=range(21, 26)), []
-    simulator = create_simulator(topology, core_types={20: PaddingCore})
+    simulator = create_simulator(topology, node_types={20: PaddingNode})
     for position in range(2, 6):
         run_to_position(simulator, position)
-        assert not count_large_buffers([c for c in list_cores(simulator) if c.index != 20])
+        assert not count_large_buffers([c for c in list_nodes(simulator) if c.index != 20])
     assert padded_messages
-
-
-def test_an_unfinished_spot_check_retains_no_padding_and_no_oversized_input():
-    aggregator = CheckedAggregator()
-    aggregator.send_sum(is_answering=False)
-    leader, push = aggregator.leader, aggregator.node.inputs[0]
-    view = memoryview(bytes(push.share) + PADDING)[: len(push.share)]
-    batch = InputBatch(leader.requests[LIAR], (replace(push, share=view),))
-    leader.acceptor.receive_inputs(batch, LIAR)
-    assert leader.requests[LIAR].start == 1 and not count_large_buffers(leader)
-    with pytest.raises(ValueError, match="does not encode"):
-        batch = InputBatch(leader.requests[LIAR], (replace(push, share=PADDING),))
-        leader.acceptor.receive_inputs(batch, LIAR)
-
-
-def test_a_spot_check_collects_one_input_for_each_child_of_the_sender():
-    aggregator = CheckedAggregator(child_count=1)
-    child = create_parent(OTHERS[1], OTHERS[2:9])
-    assert aggregator.node.receive_push(child.create_sum(LIAR))
-    aggregator.honest_sum = aggregator.node.create_sum(LEADER)
-    aggregator.send_sum(is_answering=False)
-    leader = aggregator.leader
-    batch = InputBatch(leader.requests[LIAR], (create_push(OTHERS[0], LIAR),) * 3)
-    leader.acceptor.receive_inputs(batch, LIAR)
-    assert leader.requests[LIAR] is None
 
 
 def iterate_unbounded_fields(info, name):
@@ -78,6 +47,12 @@ def iterate_unbounded_fields(info, name):
 
 
 def test_each_retained_field_has_a_maximum_length():
-    """`detach_pushes` checks the three that depend on the model."""
-    info = inspect.type_info(tuple[Push, LinkState, Receipt, InputRequest])
-    assert set(iterate_unbounded_fields(info, "")) == {"share", "energies", "unused_blocks"}
+    """`check_push` checks those that depend on the model."""
+    info = inspect.type_info(tuple[Push, PeerState])
+    assert set(iterate_unbounded_fields(info, "")) == {
+        "share",
+        "energies",
+        "min_energies",
+        "usage",
+        "model_share",
+    }

@@ -1,4 +1,4 @@
-"""With the defence, a slow worker's gradient average does not delay its gradients."""
+"""With the defence, a slow worker's gradients are not delayed."""
 
 import dataclasses
 
@@ -6,27 +6,30 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from gradmesh.simulation.weight_test import QuadraticSource, create_topology
-from tests.protocol.cluster import create_settings
-from tests.protocol.test_rollback import get_model, run_job
+from gradmesh.simulation.weight_test import QuadraticLearner, create_topology
+from gradmesh.training.config import TrainingConfig
+from tests.protocol.cluster import create_settings, run_simulator
 
 WORKER_COUNT, ROUND_COUNT = 20, 50
+TRAINING = TrainingConfig(
+    rounds=ROUND_COUNT, optimizer="sgd", schedule="constant", learning_rate=1 / ROUND_COUNT
+)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its average spans more rounds")
 @pytest.mark.parametrize("local_steps", [2, 32])
 def test_a_slow_worker_trains_its_private_parameter_like_the_others(monkeypatch, local_steps):
-    compute_gradient = QuadraticSource.compute_gradient
+    compute_gradient = QuadraticLearner.compute_gradient
 
     def compute_private_gradient(source, task):
-        values = (WORKER_COUNT * task.model - 1) * source.center
+        values = (WORKER_COUNT * source.get_parameters() - 1) * source.center
         return dataclasses.replace(compute_gradient(source, task), values=values)
 
-    monkeypatch.setattr(QuadraticSource, "compute_gradient", compute_private_gradient)
-    simulator = run_job(
-        [{"kind": "slow", "workers": [7], "speed": 0.33}],
-        ROUND_COUNT,
-        topology=create_topology([WORKER_COUNT]),
+    monkeypatch.setattr(QuadraticLearner, "compute_gradient", compute_private_gradient)
+    simulator = run_simulator(
+        create_topology([WORKER_COUNT]),
+        faults=[{"kind": "slow", "workers": [7], "speed": 0.33}],
         settings=replace(create_settings(ROUND_COUNT, 64), local_steps=local_steps),
+        training=TRAINING,
     )
-    np.testing.assert_allclose(get_model(simulator), get_model(simulator)[0], rtol=0.02)
+    model = simulator.get_final_models()[0]
+    np.testing.assert_allclose(model, model[0], rtol=0.02)

@@ -4,6 +4,8 @@ import pytest
 
 from gradmesh.client.descriptions import describe_wait
 from gradmesh.client.status import JobStatus
+from gradmesh.simulation.faults import Slow
+from gradmesh.simulation.scenario import Timing
 from gradmesh.simulation.weight_test import create_topology
 from tests.protocol.cluster import create_simulator, run_to_position
 
@@ -11,7 +13,7 @@ SLOW_INDEX = 4
 
 
 def start_job(speed):
-    faults = [{"kind": "slow", "workers": [SLOW_INDEX], "speed": speed}]
+    faults = [{"kind": "slow", "workers": [SLOW_INDEX], "speed": speed}] * (speed < 1)
     simulator = create_simulator(create_topology([5], None, [SLOW_INDEX]), 100_000, faults)
     run_to_position(simulator, 5)
     return simulator
@@ -26,14 +28,14 @@ def sample_statuses(simulator, sample_count):
 def test_a_worker_with_a_slow_disk_is_named_until_it_recovers():
     simulator = start_job(speed=1.0)
     worker = simulator.workers[SLOW_INDEX]
-    worker._sample_half_sync = lambda: 0.15
+    worker.timing = Timing(sync_seconds=0.3)
     *_, status = sample_statuses(simulator, 10)
     assert status.term.slow_workers == (SLOW_INDEX,)
     job = JobStatus(
         job_id="", total_rounds=1, audit=None, term=status.term, quorum_size=3, workers=[]
     )
     assert describe_wait(job).startswith("slowed by workers 4:")
-    del worker._sample_half_sync
+    worker.timing = Timing()
     *_, status = sample_statuses(simulator, 36)
     assert not status.term.slow_workers
 
@@ -43,7 +45,9 @@ def test_a_worker_at_a_third_of_the_speed_is_not_named():
 
 
 @pytest.mark.parametrize("speed", [0.002, 0.0003])
-def test_a_connected_worker_outside_the_sum_is_training_but_not_audited(speed):
-    statuses = list(sample_statuses(start_job(speed), 30))
+def test_a_very_slow_worker_is_training_and_named(speed):
+    simulator = start_job(speed=1.0)
+    simulator.inject_fault(Slow(workers=(SLOW_INDEX,), speed=speed))
+    statuses = list(sample_statuses(simulator, 30))
     assert {status.members[SLOW_INDEX].state for status in statuses} == {"training"}
-    assert (SLOW_INDEX,) in {status.audit.missing_workers for status in statuses}
+    assert (SLOW_INDEX,) in {status.term.slow_workers for status in statuses}

@@ -1,24 +1,25 @@
 """Faults of a few workers that must neither stop the others nor end their term."""
 
-import numpy as np
 import pytest
 
 from gradmesh.errors import DivergenceError
-from gradmesh.protocol import NetworkConfig
-from gradmesh.protocol.membership.failures import FailureNotice
-from gradmesh.protocol.membership.leader_timer import LeaderTimer
+from gradmesh.protocol import Roster, decode_packet, encode_packet
+from gradmesh.protocol.wire.messages import Notice, Notices
+from gradmesh.protocol.wire.signatures import sign_statement
 from gradmesh.simulation.faults import Kill, Stall
 from gradmesh.simulation.scenario import Timing
+from gradmesh.simulation.signer import KeyedHashSigner
 from gradmesh.simulation.weight_test import create_topology
 from tests.protocol.cluster import (
-    block_messages,
+    assert_equal_weights,
     create_simulator,
+    get_final_state,
     get_term,
-    list_cores,
+    list_events,
+    list_nodes,
     run_to_position,
     run_until,
 )
-from tests.protocol.test_rollback import create_training, get_model
 
 CHAIN = create_topology([2, 1, 4], {0: [0], 1: [0], 2: [1]})
 
@@ -28,7 +29,7 @@ def test_a_gateway_whose_sync_hangs_forwards_its_subtree_in_later_terms():
     run_to_position(simulator, 5)
     simulator.inject_fault(Stall(workers=(2,), operation="sync"))
     run_to_position(simulator, 100)
-    assert get_term(simulator.workers[0].core) >= 10
+    assert get_term(simulator.workers[0].node) >= 10
 
 
 def test_rounds_keep_their_pace_with_stalled_workers_at_several_levels():
@@ -46,12 +47,12 @@ def test_rounds_keep_their_pace_with_stalled_workers_at_several_levels():
 def test_a_long_gradient_on_half_of_the_workers_ends_no_term():
     simulator = create_simulator("pair", 10_000)
     run_to_position(simulator, 5)
-    terms = list(map(get_term, list_cores(simulator)))
+    terms = list(map(get_term, list_nodes(simulator)))
     simulator.inject_fault(fault := Stall(workers=(0,), operation="gradients"))
     simulator.queue.run_for(60)
     simulator.remove_fault(fault)
     run_to_position(simulator, 20)
-    assert list(map(get_term, list_cores(simulator))) == terms
+    assert list(map(get_term, list_nodes(simulator))) == terms
 
 
 def test_a_slow_workers_first_hang_does_not_lengthen_the_wait_for_its_second():
@@ -68,20 +69,28 @@ def test_a_slow_workers_first_hang_does_not_lengthen_the_wait_for_its_second():
 
 
 def inject_absence(simulator, fault, round_count):
-    """Return once the job has rolled back the rounds of `fault`."""
-    relay = simulator.workers[0].core.relay
-    progress = relay.version.header.progress
+    """Return once the worker of `fault` contributes again."""
+    worker = simulator.workers[0]
     simulator.inject_fault(fault)
-    run_to_position(simulator, progress.position + round_count)
+    run_to_position(simulator, worker.get_position() + round_count)
     simulator.remove_fault(fault)
-    run_until(
-        simulator, lambda: relay.version.header.progress.repeated_rounds > progress.repeated_rounds
-    )
+
+    def count_totals():
+        return worker.get_status().members[fault.workers[0]].commit_index
+
+    previous_count = count_totals()
+    run_until(simulator, lambda: count_totals() > previous_count)
+
+
+def wait_for_rounds(simulator, round_count, timeout_seconds):
+    node = simulator.workers[0].node
+    expected_round = node.reported_round + round_count
+    run_until(simulator, lambda: node.reported_round >= expected_round, timeout_seconds)
 
 
 @pytest.mark.parametrize("operation", ["sync", "gradients"])
 @pytest.mark.parametrize(("is_stalled_before", "max_seconds"), [(True, 5), (False, 40)])
-def test_a_stalled_worker_does_not_stop_a_repeat(operation, is_stalled_before, max_seconds):
+def test_a_stalled_worker_does_not_stop_a_repair(operation, is_stalled_before, max_seconds):
     simulator = create_simulator(create_topology([7], None, [5, 6]), 20_000)
     stall = Stall(workers=(6,), operation=operation)
     run_to_position(simulator, 20)
@@ -90,83 +99,58 @@ def test_a_stalled_worker_does_not_stop_a_repeat(operation, is_stalled_before, m
     inject_absence(simulator, Kill(workers=(5,)), 300)
     if not is_stalled_before:
         simulator.inject_fault(stall)
-    run_until(simulator, lambda: simulator.workers[0].get_position() > 150, max_seconds)
+    wait_for_rounds(simulator, 130, max_seconds)
 
 
-def test_the_timeout_in_a_repeat_of_long_rounds_does_not_grow_with_its_own_wait():
+def test_the_timeout_in_a_repair_of_long_rounds_does_not_grow_with_its_own_wait():
     topology, timing = create_topology([7], None, [5, 6]), Timing(round_seconds=3.0)
     simulator = create_simulator(topology, 400, timing=timing)
     run_to_position(simulator, 5)
     inject_absence(simulator, Kill(workers=(5,)), 20)
     simulator.inject_fault(Stall(workers=(6,), operation="gradients"))
-    run_until(simulator, lambda: simulator.workers[0].get_position() > 20, 150)
+    wait_for_rounds(simulator, 15, 150)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may only pause, as a loop does")
-def test_a_stalled_worker_delays_the_last_part_only_briefly():
+@pytest.mark.parametrize("operation", ["sync", "gradients", "optimizer"])
+def test_a_stalled_worker_delays_the_last_part_only_briefly(operation):
     topology, timing = create_topology([4], None, [3]), Timing(round_seconds=1.0)
     simulator = create_simulator(topology, 300, timing=timing)
     run_until(simulator, lambda: (simulator.workers[0].get_position() or 0) >= 280, 1000)
-    simulator.inject_fault(Stall(workers=(3,), operation="gradients"))
-    run_until(simulator, lambda: simulator.workers[0].get_position() > 285, 100)
+    simulator.inject_fault(Stall(workers=(3,), operation=operation))
+    run_until(simulator, simulator.workers[0].has_final_model, 100)
 
 
-def test_a_repeat_waits_for_a_pause_that_recurs_at_the_same_position():
-    simulator = create_simulator(create_topology([4], None, [3]), 5000)
-    worker, missed_rounds = simulator.workers[0], []
-    for _ in range(2):
-        run_until(simulator, lambda: 40 <= (worker.get_position() or 0) < 50)
-        simulator.inject_fault(stall := Stall(workers=(3,), operation="gradients"))
-        simulator.queue.run_for(32)
-        simulator.remove_fault(stall)
-        missed_rounds.append(worker.get_position() - 40)
-    assert missed_rounds[0] > 1000 and missed_rounds[1] < 10
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each return causes a rollback")
-def test_the_others_train_during_a_crash_loop_and_one_rollback_repairs_it():
-    topology, network = create_topology([5], None, [4]), {"start_timeout_seconds": 2}
-    simulator = create_simulator(topology, 1500, network=network, training=create_training(1500))
-    run_to_position(simulator, 20)
-    relay = simulator.workers[0].core.relay
-    for _ in range(10):
-        simulator.inject_fault(fault := Kill(workers=(4,)))
-        run_to_position(simulator, relay.version.header.progress.position + 70)
-        simulator.remove_fault(fault)
-        run_until(simulator, lambda: relay.version.state.tally["absent_rounds"][4] == 0)
-        simulator.queue.run_for(0.1)
-    assert relay.version.header.progress.round > 450
+def test_slow_workers_in_the_last_rounds_depose_no_leader():
+    faults = [{"kind": "slow", "workers": [3, 11], "speed": 0.15}]
+    network = {"reroute_rounds": 10, "start_timeout_seconds": 600}
+    options = {"network": network, "timing": Timing(2.0)}
+    simulator = create_simulator(create_topology([20]), 18, faults, **options)
+    run_to_position(simulator, 2)
+    elections = set(list_events(simulator, "election"))
     simulator.run_until_finished()
-    np.testing.assert_allclose(get_model(simulator), get_model(simulator)[0], rtol=1e-3)
-    assert relay.version.header.progress.repeated_rounds < 1000
+    assert set(list_events(simulator, "election")) == elections
+    assert not simulator.audit().missing_workers
 
 
-def test_earlier_reroutes_do_not_excuse_a_leader_whose_sync_hangs():
+def test_the_others_train_during_a_crash_loop_and_the_result_has_equal_weights():
+    topology, network = create_topology([5], None, [4]), {"start_timeout_seconds": 2}
+    simulator = create_simulator(topology, 1500, network=network)
+    run_to_position(simulator, 20)
+    for _ in range(10):
+        inject_absence(simulator, Kill(workers=(4,)), 70)
+        simulator.queue.run_for(0.1)
+    assert simulator.workers[0].get_position() > 450
+    simulator.run_until_finished()
+    assert_equal_weights(simulator)
+    assert get_final_state(simulator).ledger.extension_rounds < 1000
+
+
+def test_a_leader_whose_sync_hangs_at_its_handover_is_replaced():
     simulator = create_simulator(create_topology([5]), 10_000, network={"reroute_rounds": 10})
     run_to_position(simulator, 9)
-    core = simulator.workers[0].core
-    successor = core.control.election.roster.get_leader(get_term(core) + 1)
+    successor = Roster(simulator.membership, 0).get_leader(get_term(simulator.workers[0].node) + 1)
     simulator.inject_fault(Stall(workers=(successor,), operation="sync"))
-    worker = simulator.workers[successor]
-    worker.core.control.delays._observe_workers(0b11111, worker._now)
     run_to_position(simulator, 30)
-
-
-def test_a_defended_job_trains_through_a_single_allowed_dial():
-    simulator = create_simulator(create_topology([10, 10]), 10_000)
-    block_messages(simulator, lambda *link: link[0] // 10 != link[1] // 10 and link != (10, 0))
-    run_until(simulator, simulator.workers[0].get_position, 60)
-
-
-def test_a_wait_for_the_start_is_not_charged_between_polls():
-    simulator = create_simulator("single")
-    run_to_position(simulator, 1)
-    timer = LeaderTimer(NetworkConfig(), simulator.workers[0].core.relay.version, 0.0)
-    for seconds in range(35):
-        timer.set_computing(False, seconds)
-        timer.poll("start", seconds)
-        assert seconds > 20 or not timer.is_late
-    assert timer.has_expired
 
 
 def test_a_lone_worker_dials_every_member_within_half_of_the_linger_time():
@@ -188,7 +172,7 @@ def test_a_lone_worker_dials_every_member_within_half_of_the_linger_time():
 
 def fail_workers(simulator, indexes):
     for index in indexes:
-        simulator.workers[index].core.control.announce_failure(is_divergence=True)
+        simulator.workers[index].node.announce_failure(is_divergence=True)
     simulator.queue.run_for(1)
     simulator.inject_fault(fault := Kill(workers=indexes))
     return fault
@@ -218,9 +202,16 @@ def test_outdated_and_forged_notices_end_no_worker():
     for index in (0, 1):
         simulator.remove_fault(fail_workers(simulator, (index,)))
         simulator.queue.run_for(4)
-    failures = simulator.workers[1].core.control.failures
-    failures.notices = {i: FailureNotice(i, 10**6, True, bytes(64)) for i in (0, 1)}
+    transmit, notice = simulator.transmit, Notice("diverged", 10**6)
+    forged = Notices(tuple(sign_statement(KeyedHashSigner(9), i, notice) for i in (0, 1)))
+
+    def transmit_forged(sender, receiver, is_request, payload):
+        packet = decode_packet(payload)
+        packet.messages += (forged,)
+        transmit(sender, receiver, is_request, encode_packet(packet))
+
+    simulator.transmit = transmit_forged
     simulator.queue.run_for(1)
     simulator.inject_fault(Kill(workers=(0, 1)))
     simulator.queue.run_for(10)
-    assert simulator.workers[2].core.control.wait_reason == "quorum"
+    assert simulator.workers[2].get_status().term.wait_reason == "quorum"

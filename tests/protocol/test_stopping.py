@@ -2,22 +2,21 @@
 
 import dataclasses
 import math
-from types import SimpleNamespace
 
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from gradmesh.protocol.exchange.stopping import sum_loss_changes
+from gradmesh.protocol import Validation
+from gradmesh.protocol.progress.stopping import sum_loss_changes
 from gradmesh.simulation.faults import Kill
 from gradmesh.simulation.simulator import Simulator
-from gradmesh.simulation.weight_test import create_topology
-from gradmesh.worker.publication import describe_version
+from gradmesh.simulation.weight_test import QuadraticLearner, create_topology
 from tests.protocol.cluster import (
     assert_equal_weights,
     create_settings,
     create_simulator,
-    get_final_header,
+    get_final_state,
     run_to_position,
     run_until,
 )
@@ -25,28 +24,40 @@ from tests.protocol.cluster import (
 ROUNDS = 400
 
 
-def create_job(compute_loss, faults=(), topology="flat"):
+def create_job(compute_loss, faults=(), topology="flat", rounds=ROUNDS, **options):
     """Return the simulator, and the model of each validated position at its first validation."""
-    settings = replace(create_settings(ROUNDS), validation_rounds=10)
-    scenario, models = create_simulator(topology, faults=faults, settings=settings).scenario, {}
+    settings = replace(create_settings(rounds), validation_rounds=10)
+    scenario = create_simulator(topology, faults=faults, settings=settings, **options).scenario
+    models = {}
 
     def create_learner(index):
-        source, optimizer = scenario.create_learner(index)
+        learner = scenario.create_learner(index)
 
         def compute_gradient(task):
+            gradient = QuadraticLearner.compute_gradient(learner, task)
+            weight = scenario.objective_weights.get(index, 1.0)
+            gradient = dataclasses.replace(gradient, weight=weight)
             if not task.needs_validation:
-                return source.compute_gradient(task)
-            models.setdefault(task.position, task.model.tobytes())
-            loss = compute_loss(index, float(task.position))
-            return dataclasses.replace(source.compute_gradient(task), validation_loss=loss)
+                return gradient
+            models.setdefault(task.position, learner.get_parameters().tobytes())
+            state = simulator.workers[index].node.state
+            position = state.ledger.model.selected_position or task.position
+            plan, loss, reference_loss = state.plan, compute_loss(index, float(position)), None
+            if task.reference:
+                positions = {item.index: item.position for item in plan.checkpoints}
+                reference_loss = compute_loss(index, float(positions[plan.reference_index]))
+            validation = None if loss is None else Validation(loss, reference_loss)
+            return dataclasses.replace(gradient, validation=validation)
 
-        return SimpleNamespace(compute_gradient=compute_gradient), optimizer
+        learner.compute_gradient = compute_gradient
+        return learner
 
-    return Simulator(dataclasses.replace(scenario, create_learner=create_learner)), models
+    simulator = Simulator(dataclasses.replace(scenario, create_learner=create_learner))
+    return simulator, models
 
 
-def run_job(compute_loss, faults=(), topology="flat"):
-    simulator, models = create_job(compute_loss, faults, topology)
+def run_job(*arguments, **options):
+    simulator, models = create_job(*arguments, **options)
     simulator.run_until_finished()
     return simulator, models
 
@@ -68,7 +79,7 @@ def get_final_bytes(simulator):
 def test_job_ends_early_with_the_best_version(compute_loss):
     simulator, models = run_job(compute_loss)
     assert get_final_bytes(simulator) == models[40] != models[ROUNDS]
-    assert get_final_header(simulator).number < 170
+    assert get_final_state(simulator).entry.index < 170
     assert not simulator.audit().violations
 
 
@@ -89,12 +100,12 @@ def test_best_version_without_a_late_worker_is_not_the_result():
     faults = [{"kind": "kill", "workers": [4], "start": 0.0, "end": 0.5}]
     simulator, models = run_job(lambda index, position: abs(position - 40), faults)
     assert get_final_bytes(simulator) != models[40]
-    assert get_final_header(simulator).progress.repeated_rounds
+    assert get_final_state(simulator).ledger.extension_rounds
     assert_equal_weights(simulator)
 
 
 @pytest.mark.parametrize("start", [0.85, 0.9, 0.93])
-def test_late_loss_of_the_optimizer_state_leaves_equal_weights(start):
+def test_a_late_restart_of_all_workers_leaves_equal_weights(start):
     faults = [{"kind": "kill", "workers": list(range(6)), "start": start, "end": start}]
     simulator = create_simulator("flat", 40, faults)
     simulator.run_until_finished()
@@ -112,7 +123,7 @@ def test_a_false_loss_does_not_change_the_selected_version(compute_lie):
 
     simulator, models = run_job(compute_loss, topology=create_topology([20]))
     assert get_final_bytes(simulator) == models[40]
-    assert get_final_header(simulator).number < 170
+    assert get_final_state(simulator).entry.index < 170
 
 
 @pytest.mark.parametrize("worker_count", [20, 100, 900])
@@ -132,16 +143,16 @@ def test_a_stalled_worker_causes_neither_an_early_result_nor_a_restart():
     faults = [{"kind": "stall", "operation": "gradients", "workers": [4], "start": 0.02}]
     simulator, models = run_job(lambda index, position: 1 + abs(position - 40) / 100, faults)
     assert get_final_bytes(simulator) == models[40]
-    assert get_final_header(simulator).progress.skipped_rounds > 0
+    assert get_final_state(simulator).ledger.skipped_rounds > 0
     assert simulator.audit().missing_workers == (4,)
 
 
-def test_a_best_version_that_one_worker_did_not_validate_is_repaired_once():
+def test_a_best_version_that_one_worker_did_not_validate_needs_no_repair():
     def compute_loss(index, position):
         return None if (index, position) == (3, 40) else min(abs(position - 40), 50)
 
     simulator, _ = run_job(compute_loss)
-    assert 16 <= get_final_header(simulator).progress.repeated_rounds < 32
+    assert get_final_state(simulator).ledger.extension_rounds == 0
     assert_equal_weights(simulator)
 
 
@@ -152,7 +163,7 @@ def test_the_validation_loss_of_a_slow_worker_counts(speed):
 
     simulator, models = run_job(compute_loss, [{"kind": "slow", "workers": [3], "speed": speed}])
     assert get_final_bytes(simulator) == models[80]
-    assert not get_final_header(simulator).progress.repeated_rounds
+    assert not get_final_state(simulator).ledger.extension_rounds
 
 
 def compute_loss_of_small_shards(index, position):
@@ -169,27 +180,19 @@ def test_a_selection_without_a_dead_worker_names_it(topology, indexes):
     faults = [{"kind": "kill", "workers": indexes, "start": 0.11}]
     simulator, models = run_job(compute_loss_of_small_shards, faults, topology)
     assert get_final_bytes(simulator) == models[40]
-    for state in simulator.read_states().values():
-        if state.final:
-            result = describe_version(state.version, state.final, simulator.membership)
-            assert result.missing_workers == tuple(indexes)
+    assert simulator.audit().missing_workers == tuple(indexes)
 
 
-def test_a_worker_that_returns_after_the_selection_causes_a_rollback():
-    def compute_loss(index, position):
-        # The repair for worker 2 follows the selection, and worker 3 returns during that repair.
-        is_omitted = (index, position) == (2, 40)
-        return None if is_omitted else compute_loss_of_small_shards(index, position)
-
-    simulator, _ = create_job(compute_loss)
+def test_a_worker_that_returns_at_the_last_position_causes_a_restore():
+    simulator, _ = create_job(compute_loss_of_small_shards)
     run_to_position(simulator, 44)
     simulator.inject_fault(kill := Kill(workers=(3,)))
-    run_until(simulator, lambda: simulator.workers[0].core.relay.version.is_restored)
+    run_until(simulator, lambda: simulator.workers[0].get_position() == ROUNDS)
     simulator.remove_fault(kill)
     simulator.run_until_finished()
-    progress = get_final_header(simulator).progress
-    assert progress.repeated_rounds > 100
-    assert not progress.restored_position
+    ledger = get_final_state(simulator).ledger
+    assert ledger.extension_rounds == ledger.workers["missed_count"][3] > 0
+    assert not ledger.model.selected_position
     assert_equal_weights(simulator)
 
 
@@ -226,13 +229,28 @@ def test_the_loss_of_a_discarded_version_does_not_count_for_a_dead_worker():
     run_to_position(simulator, 43)
     simulator.inject_fault(kill := Kill(workers=(4,)))
     run_to_position(simulator, 65)
-    simulator.inject_fault(Kill(workers=(3,)))
     simulator.remove_fault(kill)
+    run_until(simulator, lambda: simulator.workers[0].node.state.ledger.extension_rounds)
+    simulator.inject_fault(Kill(workers=(3,)))
     run_until(simulator, simulator.workers[0].has_final_model)
-    progress = get_final_header(simulator).progress
-    assert progress.repeated_rounds and not progress.restored_position
+    ledger = get_final_state(simulator).ledger
+    assert ledger.extension_rounds and not ledger.model.selected_position
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no loss shows the overfitting yet")
 def test_an_absence_at_the_first_overfitted_validation_keeps_the_best_version():
     test_an_absence_at_a_validation_keeps_the_best_version(50, 58)
+
+
+@pytest.mark.parametrize(("offset", "best_position"), [(100, 150), (-100, 40)])
+@pytest.mark.parametrize("restarts", [False, True])
+def test_versions_are_compared_on_the_current_validation_rows(offset, best_position, restarts):
+    positions = {0}
+
+    def compute_loss(index, position):
+        positions.add(position)
+        is_revised = max(positions) > 65
+        return 1 + abs(position - (best_position if is_revised else 40)) / 100 + offset * is_revised
+
+    faults = [{"kind": "kill", "workers": list(range(6)), "start": 0.18, "end": 0.18}]
+    simulator, _ = run_job(compute_loss, faults * restarts)
+    assert get_final_state(simulator).ledger.model_position == best_position

@@ -1,18 +1,15 @@
 """Early stopping discards a later version only for a significant rise of the weighted loss."""
 
-import dataclasses
-
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from msgspec.structs import replace
 
-from gradmesh.protocol.exchange.stopping import sum_loss_changes
+from gradmesh.protocol.progress.stopping import sum_loss_changes
 from gradmesh.provisioning.preflight import check_job
 from gradmesh.simulation.job_simulation import simulate_job
-from gradmesh.simulation.simulator import Simulator
-from gradmesh.simulation.weight_test import QuadraticSource, create_topology
+from gradmesh.simulation.weight_test import create_topology
 from gradmesh.training.validation_limits import (
     ShardSummary,
     compute_loss_tolerance,
@@ -21,7 +18,7 @@ from gradmesh.training.validation_limits import (
 )
 from gradmesh.worker.job_worker import create_checked_trainer
 from tests.protocol import test_stopping
-from tests.protocol.cluster import create_settings, create_simulator, get_final_header
+from tests.protocol.cluster import create_settings, get_final_state
 from tests.protocol.test_stopping import ROUNDS, get_final_bytes, run_job
 
 
@@ -36,7 +33,7 @@ def test_earlier_version_needs_a_significant_gain_after_the_warmup(
     monkeypatch.setattr(test_stopping, "create_settings", lambda _: settings)
     simulator, models = run_job(lambda _, position: -gain * (position == lucky_position))
     assert get_final_bytes(simulator) == models[expected_position]
-    assert bool(get_final_header(simulator).progress.skipped_rounds) == (gain > 4)
+    assert bool(get_final_state(simulator).ledger.skipped_rounds) == (gain > 4)
 
 
 def test_heavy_shards_outweigh_many_light_ones_in_a_defended_job():
@@ -47,22 +44,14 @@ def test_heavy_shards_outweigh_many_light_ones_in_a_defended_job():
     assert sum(sum_loss_changes(0.2 + changes, np.full(21, 0.2), 1, weights)) < -0.1
 
 
-def test_defended_job_follows_the_validation_loss_of_its_heavy_shards(monkeypatch):
+def test_defended_job_follows_the_validation_loss_of_its_heavy_shards():
+    def compute_loss(index, position):
+        return 1 + position * (-0.003 if index < 2 else 0.001)
+
     weights = dict(enumerate([9.1] * 2 + [0.1] * 18))
-    compute_gradient = QuadraticSource.compute_gradient
-
-    def compute_weighted_gradient(source, task):
-        index = int(source.center.argmax())
-        loss = 1 + task.position * (-0.003 if index < 2 else 0.001)
-        gradient = compute_gradient(source, task)
-        return dataclasses.replace(gradient, weight=weights[index], validation_loss=loss)
-
-    monkeypatch.setattr(QuadraticSource, "compute_gradient", compute_weighted_gradient)
-    settings = replace(create_settings(60), validation_rounds=10)
-    scenario = create_simulator(create_topology([20]), settings=settings).scenario
-    simulator = Simulator(dataclasses.replace(scenario, objective_weights=weights))
-    simulator.run_until_finished()
-    assert get_final_header(simulator).progress.restored_position == 0
+    options = {"topology": create_topology([20]), "rounds": 60, "objective_weights": weights}
+    simulator, _ = run_job(compute_loss, **options)
+    assert get_final_state(simulator).ledger.model_position == 60
 
 
 def write_job(directory, row_count, seed=0):

@@ -3,11 +3,10 @@
 from itertools import combinations
 
 import pytest
-from msgspec.structs import replace
 
 from gradmesh.protocol import Amendment, Membership
-from gradmesh.protocol.exchange.trees import FAN_OUT, TreePlan
-from gradmesh.protocol.membership.roster import Roster
+from gradmesh.protocol.consensus.roster import Roster
+from gradmesh.protocol.overlay.trees import FAN_OUT, TreePlan
 from gradmesh.simulation.weight_test import create_topology
 from tests.protocol.cluster import (
     TOPOLOGIES,
@@ -44,26 +43,23 @@ def test_quorums_share_more_members_than_there_are_tolerated_attackers():
     assert not roster.is_quorum(2**52 - 1) and roster.is_quorum(2**53 - 1)
 
 
-@pytest.mark.parametrize("is_pull", [False, True])
 @pytest.mark.parametrize("topology", TOPOLOGIES)
-def test_every_child_can_dial_its_planned_parent(topology, is_pull):
+def test_every_child_can_dial_its_planned_parent(topology):
     roster = create_roster(TOPOLOGIES[topology])
     for term in range(8):
-        plan = TreePlan(roster, term, roster.mask // (term + 1), is_pull=is_pull)
+        plan = TreePlan(roster, term, roster.mask // (term + 1))
         for index in roster.members:
             path = [index, *plan.list_ancestors(index)]
             assert path[-1] == roster.get_leader(term)
             assert all(map(roster.membership.can_dial, path, path[1:]))
 
 
-def test_each_large_site_has_one_link_to_the_leader_in_each_tree():
-    roster, parents = create_roster(USERS_LAYOUT), []
-    for is_pull in (False, True):
-        plan = TreePlan(roster, 3, roster.mask, is_pull=is_pull)
-        parents.append([plan.list_ancestors(index)[0] for index in range(4, 904)])
-        assert sum(parent < 4 for parent in parents[-1]) == 6
-        assert max(map(parents[-1].count, set(parents[-1]))) <= FAN_OUT
-    assert all(push != pull for push, pull in zip(*parents, strict=True))
+def test_each_large_site_has_one_link_to_the_leader():
+    roster = create_roster(USERS_LAYOUT)
+    plan = TreePlan(roster, 3, roster.mask)
+    parents = [plan.list_ancestors(index)[0] for index in range(4, 904)]
+    assert sum(parent < 4 for parent in parents) == 6
+    assert max(map(parents.count, set(parents))) <= FAN_OUT
 
 
 def test_every_candidate_takes_its_turn():
@@ -93,14 +89,14 @@ def test_leaders_move_to_the_workers_that_all_can_reach(name):
 
 
 @pytest.mark.parametrize("position", range(5, 65, 10))
-def test_the_larger_side_of_a_bridged_partition_trains_and_all_get_its_model(position):
+def test_both_sides_of_a_bridged_partition_train_through_the_bridge(position):
     topology = create_topology([6], outbound_only=[5])
     simulator = create_simulator(topology, 500, network={"reroute_rounds": 10})
     run_to_position(simulator, position)
     block_messages(simulator, lambda dialer, target: dialer != 5 and (dialer < 2) != (target < 2))
     simulator.run_until_finished()
     assert len(simulator.get_final_models()) == 6
-    assert_equal_weights(simulator, missing=[0, 1])
+    assert_equal_weights(simulator)
 
 
 def test_without_a_quorum_all_wait_and_say_so():
@@ -129,7 +125,7 @@ def test_an_empty_disk_does_not_complete_a_quorum():
     assert simulator.workers[1].get_status().term.required_workers == (2,)
     isolate_workers(simulator, [])
     run_until(simulator, simulator.workers[1].get_position)
-    assert simulator.workers[1].core.relay.version.id.number > 100
+    assert simulator.workers[1].node.state.entry.index > 100
 
 
 def test_a_restart_of_all_workers_waits_for_no_timeout_and_lowers_no_round():
@@ -142,7 +138,7 @@ def test_a_restart_of_all_workers_waits_for_no_timeout_and_lowers_no_round():
     run_until(simulator, lambda: all(list_positions(simulator)), timeout_seconds=1.5)
     statuses = [worker.get_status() for worker in simulator.workers.values()]
     assert all(status.round >= old for status, old in zip(statuses, rounds, strict=True))
-    assert [f.worker for status in statuses for f in status.findings] == [2]
+    assert {f.worker for status in statuses for f in status.findings} == {2}
 
 
 def test_a_removed_worker_that_dials_nobody_learns_it_despite_a_lost_message():
@@ -155,21 +151,6 @@ def test_a_removed_worker_that_dials_nobody_learns_it_despite_a_lost_message():
     isolate_workers(simulator, [])
     simulator.run_until_finished()
     assert simulator.workers[0].last_status.state != "finished"
-
-
-def test_a_certificate_whose_model_is_lost_is_forgotten():
-    simulator = create_simulator("flat", 20)
-    simulator.run_until_finished()
-    final = simulator.read_states()[0].final
-    for worker in simulator.workers.values():
-        worker.kill(is_power_loss=True)
-        worker.disk.erase()
-    worker = simulator.workers[0]
-    run_until(simulator, lambda: worker.core)
-    header = replace(final.header, digest=bytes(32))
-    worker.dispatch(lambda core: core._handle_final(replace(final, header=header), 0))
-    simulator.run_until_finished()
-    assert_equal_weights(simulator)
 
 
 def test_a_quorum_that_computes_continues_while_most_workers_with_rows_hang():

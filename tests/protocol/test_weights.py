@@ -11,7 +11,7 @@ from tests.protocol.cluster import (
     assert_equal_weights,
     create_settings,
     create_simulator,
-    get_final_header,
+    get_final_state,
     run_simulator,
     run_to_position,
 )
@@ -55,15 +55,15 @@ def test_a_straggler_sends_fewer_rows_and_does_not_slow_the_others():
         simulator = create_simulator("flat", 1000, faults)
         run_to_position(simulator, 200)
         durations.append(simulator.queue.now)
-    version = simulator.workers[0].core.relay.version
-    assert version.get_step_index(2) < 0.6 * version.get_step_index(0)
+    plan = simulator.workers[0].node.state.plan
+    assert plan.get_cursor(2) < 0.6 * plan.get_cursor(0)
     assert simulator.audit().applied_weights[2] > 0.99
     assert durations[1] < 1.1 * durations[0]
 
 
 def test_a_worker_whose_totals_expire_is_awaited():
     simulator = run_simulator("flat", 300, [{"kind": "slow", "workers": [1], "speed": 0.01}])
-    assert get_final_header(simulator).progress.repeated_rounds == 0
+    assert get_final_state(simulator).ledger.extension_rounds == 0
     assert_equal_weights(simulator)
 
 
@@ -71,7 +71,7 @@ def test_a_late_return_repeats_the_last_part():
     simulator = run_simulator(
         "flat", 300, [{"kind": "kill", "workers": [1], "start": 0.1, "end": 0.99}]
     )
-    assert 32 < get_final_header(simulator).progress.repeated_rounds <= 300
+    assert 32 < get_final_state(simulator).ledger.extension_rounds <= 300
     assert_equal_weights(simulator)
 
 
@@ -81,13 +81,7 @@ def test_a_worker_that_never_returns_is_named():
     assert simulator.audit().verdict == "incomplete"
 
 
-def test_the_last_part_is_repeated_once_without_a_worker_that_left_in_it():
-    simulator = run_simulator("flat", 300, [{"kind": "kill", "workers": [1], "start": 0.97}])
-    assert 32 <= get_final_header(simulator).progress.repeated_rounds < 64
-    assert simulator.audit().missing_workers == (1,)
-
-
-def test_a_worker_that_exceeds_the_budget_is_named():
+def test_a_worker_that_hardly_progresses_is_named():
     faults, network = (
         [{"kind": "slow", "workers": [1], "speed": 1e-4}],
         {"start_timeout_seconds": 2},
@@ -118,13 +112,15 @@ def test_a_late_amendment_changes_the_objective():
     assert abs(simulator.get_final_models()[0][3]) < 0.02 / 6
 
 
-@pytest.mark.parametrize("start", [0.8, 0.99])
-def test_the_audited_weight_of_a_departed_worker_is_that_of_an_adaptive_optimizer(start):
-    simulator = run_simulator("flat", 200, [{"kind": "kill", "workers": [1], "start": start}])
+def test_the_audited_weight_of_a_departed_worker_is_that_of_an_adaptive_optimizer():
+    simulator = run_simulator("flat", 200, [{"kind": "kill", "workers": [1], "start": 0.8}])
     model, weights = simulator.get_final_models()[0], simulator.audit().applied_weights
     np.testing.assert_allclose(list(weights.values()), model / model.max(), atol=0.02)
 
 
-def test_a_long_job_repeats_its_whole_last_part_after_a_late_departure():
-    simulator = run_simulator("pair", 1500, [{"kind": "kill", "workers": [1], "start": 0.99}])
-    assert get_final_header(simulator).progress.repeated_rounds >= 75
+@pytest.mark.parametrize("start", [0.97, 0.99])
+def test_a_worker_that_leaves_late_is_named_without_a_repeat(start):
+    simulator = run_simulator("flat", 200, [{"kind": "kill", "workers": [1], "start": start}])
+    model, audit = simulator.get_final_models()[0], simulator.audit()
+    assert audit.missing_workers == (1,) and model[1] < 0.98 * model.max()
+    assert get_final_state(simulator).ledger.extension_rounds == 0

@@ -93,7 +93,7 @@ def test_members_change_while_a_deployed_job_runs(workspace):
 
     workspace.run("members", "add", "kits", "--address", *workspace.reserve_addresses(1))
     states = [read_durable_state(workspace.path / f"state/{index}") for index in range(4)]
-    assert any(len(state.amendments) == 1 for state in states)
+    assert any(len(state.hard_state.amendments) == 1 for state in states)
     workspace.write_unit_shard("shards/4.csv", 4, 5)
     workers.append(start_worker(workspace, 4))
     wait_for_members(workspace, [0, 1, 2, 3, 4])
@@ -113,7 +113,7 @@ def test_members_change_while_a_deployed_job_runs(workspace):
 
     def is_revocation_everywhere():
         states = [read_durable_state(workspace.path / f"state/{index}") for index in (2, 3, 4)]
-        return all(len(state.amendments) == 3 for state in states)
+        return all(len(state.hard_state.amendments) == 3 for state in states)
 
     wait_until(is_revocation_everywhere)
     assert "revoked" in workspace.run("status", "kits/worker-1", exit_code=1)

@@ -5,8 +5,7 @@ import itertools
 import pytest
 
 import gradmesh
-from gradmesh.protocol import Member, Site
-from gradmesh.protocol.membership.roster import Roster, create_mask
+from gradmesh.protocol import Member, Roster, Site, create_mask
 from gradmesh.provisioning.site_graph import SiteGraph
 from gradmesh.provisioning.topology import create_fixed_membership
 from gradmesh.provisioning.tree_layout import analyze_layout

@@ -1,27 +1,41 @@
-"""Synchronous rounds, without its network and its encoding."""
+"""Synchronous rounds, without the network and the encoding."""
+
+from dataclasses import replace
 
 import numpy as np
 
-from gradmesh.protocol.learning import GradientTask
-from gradmesh.training.learner import create_gradient_source, create_optimizer
+from gradmesh.protocol import GradientTask, Step
+from gradmesh.protocol.reduce.proposals import _merge_hyperparameters
+from gradmesh.protocol.wire.pushes import Total
+from gradmesh.training.learner import create_learner
 
 
-def run_rounds(trainer, batch_sources, config, term_rounds=3):
-    """Return the final model. The leader changes after every `term_rounds` rounds."""
-    sources = [create_gradient_source(trainer, source, 1.0, config) for source in batch_sources]
-    leader, follower = (create_optimizer(trainer, config) for _ in range(2))
-    model, step_count = trainer.create_parameters(0), config.min_local_steps
+def create_step(gradients, position, step_index):
+    mean = np.mean([gradient.values for gradient in gradients], axis=0)
+    assert np.abs(mean).max() < 2**15
+    usage = np.bitwise_or.reduce([np.frombuffer(item.usage, np.uint8) for item in gradients])
+    totals = [Total(0, 0, 1, 1.0, 0, 0.0, hyperparameters=g.hyperparameters) for g in gradients]
+    hyperparameters = _merge_hyperparameters(totals)
+    return Step(mean, position, step_index, usage.tobytes(), hyperparameters)
+
+
+def encode_state(state):
+    return b"".join([state.parameters.tobytes(), *state.optimizer_parts])
+
+
+def run_rounds(trainer, batch_sources, config, restart_rounds=3):
+    """Return the final model. All workers restart after every `restart_rounds` rounds."""
+    step_count, state = config.min_local_steps, None
     for position in range(config.rounds):
-        original = model.tobytes()
-        task = GradientTask(model, position * step_count, step_count, position)
-        gradient = np.mean([source.compute_gradient(task).values for source in sources], axis=0)
-        step = leader.compute_step(model, gradient.copy(), position)
-        assert model.tobytes() == original
-        assert np.abs(gradient).max() < 2**15 and np.isfinite(step).all()
-        model = model - step
-        if (position + 1) % term_rounds == 0:
-            follower.load_state(leader.export_state())
-            follower.load_summary(leader.export_summary())
-            leader.load_state(None)
-            leader, follower = follower, leader
-    return model
+        if position % restart_rounds == 0:
+            learners = [create_learner(trainer, source, 1.0, config) for source in batch_sources]
+            for learner in learners if state else ():
+                learner.load_state(state)
+        task = GradientTask(position * step_count, step_count, position)
+        gradients = [learner.compute_gradient(task) for learner in learners]
+        step = create_step(gradients, position, task.step_index)
+        for learner in learners:
+            learner.apply_step(replace(step, gradient=step.gradient.copy()))
+        state, *others = (learner.save_state() for learner in learners)
+        assert all(encode_state(other) == encode_state(state) for other in others)
+    return state.parameters

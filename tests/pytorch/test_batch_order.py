@@ -2,6 +2,7 @@
 
 import random
 from collections import Counter
+from itertools import chain, islice, pairwise
 
 import numpy as np
 import pytest
@@ -61,7 +62,26 @@ class AugmentedRows(Dataset):
         return index + torch.rand(())
 
 
+class PrefetchingWrapper:
+    """Delegates to a loader and reads one batch ahead, as Accelerate's wrapper does."""
+
+    def __init__(self, loader, skipped_count=0):
+        vars(self).update(vars(loader), inner=loader, skipped_count=skipped_count)
+
+    def __len__(self):
+        return len(self.inner) - self.skipped_count
+
+    def __iter__(self):
+        batches = islice(self.inner, self.skipped_count, None)
+        return (batch for batch, _ in pairwise(chain(batches, [None])))
+
+
 LOADERS = {
+    "wrapped": lambda: PrefetchingWrapper(LOADERS["lazy-sampler"]()),
+    "wrapped-twice": lambda: PrefetchingWrapper(
+        PrefetchingWrapper(LOADERS["sampler-generator"](), 2)
+    ),
+    "wrapped-persistent": lambda: PrefetchingWrapper(LOADERS["persistent"]()),
     "loader-generator": lambda: DataLoader(
         ROWS, 4, sampler=WeightedRandomSampler([1] * 60, 60), generator=torch.Generator()
     ),

@@ -1,26 +1,18 @@
 """Loaders and buffers in a simulated job, against plain PyTorch on the same batches."""
 
 import copy
-import dataclasses
 from itertools import chain, count
-from types import SimpleNamespace
 
 import numpy as np
 import pytest
 import torch
 from torch import nn
 
-from gradmesh.protocol import BufferGradient
 from gradmesh.pytorch.batches import count_epoch_positions, start_epoch
-from gradmesh.simulation.simulator import Simulator
-from gradmesh.simulation.weight_test import create_topology
-from gradmesh.training.learner import RestartAdapter
 from gradmesh.training.pytorch.flat_module import FlatModule
-from gradmesh.training.pytorch.gradients import GradientSum
-from gradmesh.training.pytorch.root_optimizer import BufferAveragingOptimizer, TorchRootOptimizer
-from tests.protocol.cluster import create_simulator, get_final_header, list_events
-from tests.protocol.test_rollback import create_kill
+from tests.pytorch.single_loop import SingleLoop
 from tests.pytorch.test_batch_order import LOADERS
+from tests.pytorch.test_simulated_jobs import create_kill, record_job
 
 ROUND_COUNT = 40
 
@@ -42,16 +34,16 @@ class Regression(nn.Module):
         return self.loss_scale * (outputs - features).square().mean()
 
 
-def compute_plain_model(loader_name, size, loss_scale):
+def compute_plain_model(loader_name, size, loss_scale, steps):
     def iterate_batches(index):
         loader = LOADERS[loader_name]()
         return chain.from_iterable(start_epoch(loader, index + 100 * i, i, 0) for i in count())
 
     module, streams = Regression(loss_scale), list(map(iterate_batches, range(size)))
-    for _ in range(ROUND_COUNT):
-        replicas = [copy.deepcopy(module) for _ in streams]
-        for replica, batches in zip(replicas, streams, strict=True):
-            replica(next(batches)).backward()
+    for _, contributors in steps:
+        replicas, size = [copy.deepcopy(module) for _ in contributors], len(contributors)
+        for replica, index in zip(replicas, contributors, strict=True):
+            replica(next(streams[index])).backward()
         for name, parameter in module.named_parameters():
             parameter.grad = sum(replica.get_parameter(name).grad for replica in replicas) / size
         for name, buffer in module.named_buffers():
@@ -60,46 +52,27 @@ def compute_plain_model(loader_name, size, loss_scale):
     return FlatModule(module).create_vector()
 
 
-def run_job(loader_name, site_sizes, loss_scale, faults):
+def compare_with_pytorch(loader_name, size, loss_scale, faults):
     def create_learner(index):
-        flat_module, loader = FlatModule(module := Regression(loss_scale)), LOADERS[loader_name]()
-
-        def compute_gradient(task):
-            total = GradientSum(flat_module, task.model)
-            epoch, batch_index = divmod(task.step_index, count_epoch_positions(loader))
+        def run_body(_):
+            epoch, batch_index = divmod(loop.step_index, count_epoch_positions(loader))
             module(next(start_epoch(loader, index + 100 * epoch, epoch, batch_index))).backward()
-            total.add_gradients()
-            values, compute_changes = total.compute_mean(), total.bind_buffer_changes()
-            return BufferGradient(values, 1.0, task.step_index + 1, compute_changes=compute_changes)
 
-        root = TorchRootOptimizer(flat_module, [module.optimizer], [])
-        optimizer = RestartAdapter(BufferAveragingOptimizer(flat_module, root), model.copy)
-        return SimpleNamespace(compute_gradient=compute_gradient), optimizer
+        module, loader = Regression(loss_scale), LOADERS[loader_name]()
+        return (loop := SingleLoop(module, module.optimizer, run_body))
 
-    model, network = FlatModule(Regression(1)).create_vector(), {"reroute_rounds": 4}
-    scenario = create_simulator(
-        create_topology(site_sizes), ROUND_COUNT, faults, network=network
-    ).scenario
-    scenario = dataclasses.replace(scenario, create_learner=create_learner, initial_model=model)
-    (simulator := Simulator(scenario)).run_until_finished()
-    audit = simulator.audit()
-    assert (audit.violations, audit.altered_sums, audit.relative_error) == ((), (), 0)
-    assert not list_events(simulator, "invalid_message") + list_events(simulator, "refused_version")
-    return simulator
+    model, round_count, steps = record_job(create_learner, size, ROUND_COUNT, faults)
+    assert not faults or round_count > ROUND_COUNT + 15
+    expected = compute_plain_model(loader_name, size, loss_scale, steps)
+    np.testing.assert_allclose(model, expected, rtol=2e-4, atol=2e-5)
 
 
 @pytest.mark.parametrize("size", [4, 20], ids=["undefended", "defended"])
 @pytest.mark.parametrize("loader_name", ["sampler-generator", "lazy-sampler", "numpy", "attribute"])
-def test_batches_and_buffers_survive_handovers_a_restart_and_a_repeat(loader_name, size):
-    simulator = run_job(loader_name, [size], 1, [create_kill(3, 0.2, 0.8)])
-    assert get_final_header(simulator).progress.repeated_rounds > 15
-    expected = compute_plain_model(loader_name, size, 1)
-    np.testing.assert_allclose(simulator.get_final_models()[0], expected, rtol=2e-4, atol=2e-5)
+def test_batches_and_buffers_survive_new_leaders_a_restart_and_a_repeat(loader_name, size):
+    compare_with_pytorch(loader_name, size, 1, [create_kill(3, 0.2, 0.8)])
 
 
-@pytest.mark.parametrize("site_sizes", [[4], [20]], ids=["undefended", "defended"])
-@pytest.mark.parametrize("loss_scale", [5e3])
-def test_large_gradients_do_not_change_buffers(loss_scale, site_sizes):
-    simulator = run_job("nested-set-epoch", site_sizes, loss_scale, [])
-    expected = compute_plain_model("nested-set-epoch", sum(site_sizes), loss_scale)
-    np.testing.assert_allclose(simulator.get_final_models()[0], expected, rtol=2e-4, atol=2e-5)
+@pytest.mark.parametrize("size", [4, 20], ids=["undefended", "defended"])
+def test_large_gradients_do_not_change_buffers(size):
+    compare_with_pytorch("nested-set-epoch", size, 5e3, [])

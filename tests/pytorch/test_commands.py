@@ -139,7 +139,6 @@ def test_simulation_with_dropout_and_a_restart_is_reproducible(tmp_path):
     assert first.metrics == second.metrics
 
 
-@pytest.mark.xfail(strict=False, reason="the mean loss is 0.286 with some processors' rounding")
 def test_fraud_example_learns_with_a_smaller_table(tmp_path):
     """The loss of so short a job varies by 0.012 with the seed and with rounding errors."""
     factory = "tests.pytorch.test_commands:create_small_fraud_trainer"

@@ -5,10 +5,10 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 import torch
 from torch import nn
+from torch.optim.lr_scheduler import CosineAnnealingLR, LambdaLR
 from torch.utils.data import DataLoader
 
-from gradmesh.errors import GradmeshError, InputError
-from gradmesh.transport.handshake import RefusedError, check_hello
+from gradmesh.errors import InputError
 from tests.pytorch.test_training_scripts import start_worker
 
 
@@ -17,34 +17,31 @@ def create_program(rate=1.0, length=300):
     return module, sgd, torch.optim.lr_scheduler.CosineAnnealingLR(sgd, length)
 
 
-def test_handshake_refuses_a_scheduler_of_another_length(provision_kits, tmp_path, monkeypatch):
-    provision_kits(tmp_path, 3, "rounds = 300")
-    kits = []
-    monkeypatch.setattr(
-        "gradmesh.pytorch.round_loop.run_learner", lambda kit, *_, **__: kits.append(kit)
-    )
-    for index, arguments in enumerate([(1.0, 300), (torch.tensor(0.3), 300), (1.0, 315)]):
-        with pytest.raises(GradmeshError, match="stopped"):
-            start_worker(tmp_path, index, *create_program(*arguments))
-    first, scaled, longer = (kit.manifest.create_hello() for kit in kits)
-    check_hello(first, scaled)
-    with pytest.raises(RefusedError, match="scheduler"):
-        check_hello(first, longer)
+@pytest.mark.parametrize(
+    "create_scheduler",
+    [
+        lambda sgd, index: CosineAnnealingLR(sgd, 300 + index // 2),
+        lambda sgd, index: LambdaLR(sgd, lambda step: 0.999 if index == 2 and step == 40 else 1),
+    ],
+)
+def test_worker_with_another_schedule_is_refused(provision_kits, tmp_path, create_scheduler):
+    provision_kits(tmp_path, 3, "rounds = 300\nlocal_steps = 1")
+    optimizers = []
 
-
-def test_handshake_refuses_a_short_warmup_of_another_length(provision_kits, tmp_path, monkeypatch):
-    provision_kits(tmp_path, 2, "rounds = 2000")
-    kits = []
-    monkeypatch.setattr(
-        "gradmesh.pytorch.round_loop.run_learner", lambda kit, *_, **__: kits.append(kit)
-    )
-    for index, length in enumerate([15, 30]):
+    def run_worker(index):
         module, sgd, _ = create_program()
-        scheduler = torch.optim.lr_scheduler.LinearLR(sgd, total_iters=length)
-        with pytest.raises(GradmeshError, match="stopped"):
-            start_worker(tmp_path, index, module, sgd, scheduler)
-    with pytest.raises(RefusedError, match="scheduler"):
-        check_hello(*(kit.manifest.create_hello() for kit in kits))
+        optimizer = start_worker(tmp_path, index, module, sgd, create_scheduler(sgd, index))
+        optimizers.append(optimizer)
+        while optimizer.round < 45:
+            optimizer.step()
+
+    with ThreadPoolExecutor(3) as executor:
+        futures = [executor.submit(run_worker, index) for index in range(3)]
+    for optimizer in optimizers:
+        optimizer.close()
+    assert [future.result() for future in futures[:2]] == [None, None]
+    with pytest.raises(InputError, match="same optimizer and scheduler arguments"):
+        futures[2].result()
 
 
 def test_prefetch_thread_around_iterate_batches_is_refused(provision_kits, tmp_path):
@@ -75,7 +72,6 @@ def test_list_of_batches_is_refused(provision_kits, tmp_path):
         next(optimizer.iterate_batches([1, 2]))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="GradScaler sees two optimizers")
 def test_wrapped_optimizer_is_unscaled_once(provision_kits, tmp_path):
     provision_kits(tmp_path, 1, "rounds = 3\nlocal_steps = 1")
     (module, sgd, _), scaler = create_program(), torch.amp.GradScaler("cpu")

@@ -9,7 +9,7 @@ from torch import nn
 
 from gradmesh.data.batch import Batch
 from gradmesh.errors import InputError
-from gradmesh.provisioning.preflight import check_job, check_job_as_written
+from gradmesh.provisioning.preflight import check_job
 from gradmesh.pytorch import TorchTrainer
 from gradmesh.training.config import ModelConfig
 from gradmesh.training.factory import create_example_batch
@@ -55,25 +55,6 @@ def test_the_preflight_names_a_wrong_signature_or_shape(workspace, name, message
     tables = f'[model]\nfactory = "{__name__}:{name}"\n'
     with pytest.raises(InputError, match=message):
         check_job(workspace.create_fraud_job(worker_count=1, tables=tables))
-
-
-class LargeStateOptimizer(torch.optim.SGD):
-    def step(self):
-        self.state["preconditioner"] = torch.empty(2**25)
-
-
-def create_large_state_trainer(config, encoding):
-    return TorchTrainer(
-        config,
-        lambda: Linear(config, encoding, lambda logits: logits[:, 0]),
-        create_optimizer=lambda module, _: LargeStateOptimizer(module.parameters()),
-    )
-
-
-def test_check_refuses_a_state_that_no_leader_can_hand_over(workspace):
-    tables = f'[model]\nfactory = "{__name__}:create_large_state_trainer"\n'
-    with pytest.raises(InputError, match=r"the optimizer's state has 1342\d+ bytes"):
-        check_job_as_written(workspace.create_fraud_job(worker_count=1, tables=tables), None)
 
 
 def compute_loss(finish_output):

@@ -1,12 +1,10 @@
 """A loop can edit the tensors and lists of `param_groups` in place, and retain them."""
 
-import numpy as np
 import pytest
 import torch
 from torch import nn
 
-from gradmesh.pytorch.loop_optimizer import LoopOptimizer
-from gradmesh.training.pytorch.flat_module import FlatModule
+from tests.pytorch.single_loop import SingleLoop
 
 
 class ScaledDescent(torch.optim.Optimizer):
@@ -48,23 +46,18 @@ class Program:
 
 @pytest.mark.parametrize("method", [name for name in vars(Program) if not name.startswith("_")])
 @pytest.mark.parametrize("restart_round", [0, 7, 10, 14, 17])
-def test_steps_equal_pytorchs_after_a_restart_and_a_rollback(method, restart_round):
-    plain, expected, summary = Program(), [], b""
+def test_steps_equal_pytorchs_after_a_restart_and_an_extension(method, restart_round):
+    plain, expected, state = Program(), [], None
     for position in range(30):
         getattr(plain, method)(position)
         groups = plain.optimizer.param_groups
         expected.append([float(group["lr"] * group["factors"][1]) for group in groups])
     for positions in (range(restart_round), [*range(restart_round, 26), *range(3, 30)]):
         program = Program()
-        root = LoopOptimizer(FlatModule(program.module), [program.optimizer], [], None)
+        loop = SingleLoop(program.module, program.optimizer, getattr(program, method))
+        loop.load_state(state)
         for position in positions:
-            while True:
-                getattr(program, method)(root.start_round(position, summary))
-                root.record_step(set(), False)
-                if not root.needs_rerun:
-                    break
-            root.load_summary(summary)
-            root.load_settings(root.propose_settings())
-            step = root.compute_step(np.zeros(2, np.float32), np.ones(2, np.float32), position)
-            assert step.tolist() == pytest.approx(expected[position]), position
-            summary = root.export_summary()
+            before, state = loop.learner.get_parameters(), loop.run_round(position)
+            assert before - state.parameters == pytest.approx(expected[position], abs=1e-5), (
+                position
+            )

@@ -74,46 +74,31 @@ def test_new_job_continues_the_schedule_of_a_checkpoint(provision_kits, tmp_path
     assert run_program(directory, program) == pytest.approx(expected)
 
 
-def test_scheduler_that_a_restart_advances_itself_is_refused(provision_kits, tmp_path):
+def test_scheduler_that_a_restart_advances_itself_follows_the_job(provision_kits, tmp_path):
     module, sgd, _ = create_program()
     sgd.load_state_dict(create_checkpoint(provision_kits, tmp_path)[0])
-    with pytest.raises(InputError, match="last_epoch = 5"):
-        run_program(tmp_path, (module, sgd, LambdaLR(sgd, lambda _: 1, last_epoch=4)))
-    module, sgd, _ = create_program()
-    sgd.load_state_dict(torch.load(tmp_path / "checkpoint", weights_only=True)[0])
-    with pytest.raises(InputError, match="changed 'lr' after it loaded"):
+    with pytest.raises(InputError, match="use the same ones"):
         run_program(tmp_path, (module, sgd, LinearLR(sgd)))
+    module, sgd, _ = create_program()
+    value = run_program(tmp_path, (module, sgd, CosineAnnealingLR(sgd, 30, last_epoch=4)))
+    assert value == pytest.approx(compute_plain_value(12))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the job's recorded rate applies")
-def test_restart_with_a_lower_rate_applies_it_after_a_warmup(provision_kits, tmp_path):
+def test_restart_changes_the_rate_only_through_an_edit_in_the_loop(provision_kits, tmp_path):
     provision_kits(tmp_path, 1, TRAINING)
-    for rate, stop_round in [(1.0, 6), (0.1, 10)]:
+    for rate, stop_round in [(1.0, 6), (0.1, 12)]:
         module = nn.ParameterList([torch.zeros(1)])
         with start_worker(tmp_path, 0, module, torch.optim.SGD(module, rate)) as optimizer:
             while optimizer.round < stop_round:
-                if optimizer.round < 2:
-                    optimizer.param_groups[0]["lr"] = rate * (optimizer.round + 1) / 2
+                if optimizer.round >= 8:
+                    optimizer.param_groups[0]["lr"] = rate
                 module[0].backward()
                 optimizer.step()
-            assert optimizer.param_groups[0]["lr"] == rate
+    assert module[0].item() == pytest.approx(-8.4)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may be that of another job")
-def test_checkpoint_of_an_earlier_release_does_not_shift_the_schedule(provision_kits, tmp_path):
-    state, _ = create_checkpoint(provision_kits, tmp_path)
-    del state["param_groups"][0]["gradmesh_initial_values"]
-    (program := create_program())[1].load_state_dict(state)
+def test_group_of_a_loaded_checkpoint_does_not_count_from_round_0(provision_kits, tmp_path):
+    create_checkpoint(provision_kits, tmp_path)
+    (program := create_program())[1].add_param_group({"params": []})
     assert run_program(tmp_path, program) == pytest.approx(compute_plain_value(12))
-
-
-def test_checkpoint_with_an_added_group_is_refused_before_the_constructor(provision_kits, tmp_path):
-    provision_kits(tmp_path, 1, TRAINING)
-    with start_worker(tmp_path, 0, *(first := create_program("lambda"))) as optimizer:
-        optimizer.add_param_group({"params": []})
-        checkpoint = first[1].state_dict()
-    _, sgd, _ = program = create_program("lambda")
-    sgd.add_param_group({"params": []})
-    sgd.load_state_dict(checkpoint)
-    with pytest.raises(InputError, match="a parameter group that the loop added"):
-        run_program(tmp_path, program)
+    assert len(program[1].param_groups) == 1

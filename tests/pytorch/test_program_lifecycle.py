@@ -1,6 +1,11 @@
 """What a program observes at its start, in unusual rounds and at its end."""
 
+import gc
+import json
+import subprocess
+import sys
 import threading
+import weakref
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -53,10 +58,11 @@ def test_restart_gives_the_current_model_and_rates(provision_kits, tmp_path, sta
                 has_ended.wait(0.01)
             model, optimizer = start_worker(tmp_path, 2, state_name)
             with optimizer:
-                assert optimizer.round >= current_round and model[0].item() > 10
                 # Two iterations see the program's own values, so that the loop can catch up.
                 for _ in range(2):
                     take_step(model, optimizer)
+                assert optimizer.round >= current_round and model[0].item() > 10
+                take_step(model, optimizer)
                 first_group, added_group = optimizer.param_groups
                 assert added_group["lr"] == first_group["lr"]
         finally:
@@ -131,6 +137,51 @@ def test_stopped_program_exits_with_0_and_without_a_final_model(provision_kits, 
                 optimizer.step()
     assert caught.value.code == 0 and isinstance(caught.value, GradmeshError)
     assert not optimizer.is_finished
+
+
+def test_sigterm_stops_the_worker_gracefully(provision_kits, tmp_path):
+    provision_kits(tmp_path, 1, "rounds = 100")
+    program = (
+        "import signal, sys, torch; from gradmesh.pytorch import MeshOptimizer\n"
+        "module = torch.nn.Linear(1, 1)\n"
+        "MeshOptimizer(module, torch.optim.SGD(module.parameters()), *sys.argv[1:]).step()\n"
+        "signal.raise_signal(signal.SIGTERM); sys.exit(1)"
+    )
+    paths = tmp_path / "kits/worker-0", tmp_path / "state"
+    subprocess.run([sys.executable, "-c", program, *paths], check=True)
+    assert json.loads((paths[1] / "events.jsonl").read_text().splitlines()[-1])["event"] == "exit"
+
+
+def test_closed_optimizer_releases_its_module(provision_kits, tmp_path):
+    provision_kits(tmp_path, 1, "rounds = 100")
+    model, optimizer = start_worker(tmp_path, 0)
+    optimizer.close()
+    reference = weakref.ref(model)
+    del model, optimizer
+    gc.collect()
+    assert reference() is None
+
+
+def test_loop_that_pauses_beyond_the_job_gets_the_final_state(provision_kits, tmp_path):
+    network = "[network]\nliveness_timeout_seconds = 1\nlinger_seconds = 600"
+    provision_kits(tmp_path, 3, f"rounds = 40\nlocal_steps = 1\n{network}")
+    has_ended = threading.Event()
+
+    def run_worker(index):
+        model = nn.ParameterList([torch.zeros(1)])
+        adam = torch.optim.Adam(model.parameters())
+        paths = tmp_path / f"kits/worker-{index}", tmp_path / f"state-{index}"
+        with MeshOptimizer(model, adam, *paths) as optimizer:
+            while not optimizer.is_finished:
+                assert index or optimizer.round < 10 or has_ended.wait(300)
+                model[0].backward()
+                optimizer.step()
+        has_ended.set()
+        return model[0].item(), adam.state[model[0]]["step"].item()
+
+    with pytest.warns(RuntimeWarning, match=r"workers \[0\]"), ThreadPoolExecutor(3) as executor:
+        ((_, step_count),) = set(executor.map(run_worker, range(3)))
+    assert step_count >= 40
 
 
 def test_pruning_in_the_loop_is_refused(provision_kits, tmp_path):

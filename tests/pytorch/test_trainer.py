@@ -1,6 +1,7 @@
 """`TorchTrainer`, against plain PyTorch and the NumPy trainer."""
 
 import random
+from dataclasses import replace
 
 import numpy as np
 import pytest
@@ -12,13 +13,13 @@ from torch.optim import lr_scheduler
 
 from gradmesh.data.batch import Batch
 from gradmesh.errors import InputError
-from gradmesh.protocol.learning import GradientTask
+from gradmesh.protocol import GradientTask, Step
 from gradmesh.pytorch import TorchTrainer
 from gradmesh.training.config import ModelConfig, TrainingConfig
 from gradmesh.training.logistic import LogisticTrainer
 from gradmesh.training.model_file import load_model, save_model
 from tests.pytorch import models
-from tests.pytorch.lockstep import run_rounds
+from tests.pytorch.lockstep import create_step, run_rounds
 from tests.pytorch.models import ENCODING, Logistic
 from tests.training.problems import FullBatchSource, create_batch
 
@@ -61,9 +62,14 @@ def compute_loss(module, batch, device="cpu", **options):
     return binary_cross_entropy_with_logits(logits.cpu(), torch.tensor(batch.labels), **options)
 
 
-def compute_gradient(trainer, model, step_index=0, batch=BATCH):
-    source = trainer.create_gradient_source(FullBatchSource(batch), 1.5, CONFIG)
-    return source.compute_gradient(GradientTask(model, step_index, 3, 0))
+def create_learner(trainer, batch=BATCH):
+    return trainer.create_learner(FullBatchSource(batch), 1.5, CONFIG)
+
+
+def compute_gradient(trainer, model, step_index=0, batch=BATCH, learner=None):
+    learner = learner or create_learner(trainer, batch)
+    learner.load_state(replace(learner.save_state(), parameters=model))
+    return learner.compute_gradient(GradientTask(step_index, 3, 0))
 
 
 def create_warmup_and_cosine(optimizer, config):
@@ -83,7 +89,7 @@ OPTIMIZERS = {
 
 
 @pytest.mark.parametrize("name", OPTIMIZERS)
-def test_users_optimizer_gives_pytorchs_values_across_leaders(name, device):
+def test_users_optimizer_gives_pytorchs_values_across_restarts(name, device):
     trainer = TorchTrainer(
         ModelConfig(),
         lambda: Logistic(is_sparse=name == "sparse_adam").to(device),
@@ -122,10 +128,10 @@ def test_default_optimizer_gives_the_values_of_the_numpy_trainer(optimizer, is_s
 def test_gradient_with_dropout_depends_only_on_the_task(device):
     trainer = models.create_trainer(ModelConfig(l2=0.1), ENCODING, device)
     model = trainer.create_parameters(0)
-    source = trainer.create_gradient_source(FullBatchSource(BATCH), 1.0, CONFIG)
+    learner = create_learner(trainer)
     tasks = (model, 6), (np.full_like(model, np.nan), 0), (model, 9), (model, 6)
     first, invalid, other, repeated = (
-        source.compute_gradient(GradientTask(*task, 3, 0)).values for task in tasks
+        compute_gradient(trainer, *task, learner=learner).values for task in tasks
     )
     np.testing.assert_allclose(repeated, first, atol=0 if device == "cpu" else 1e-6)
     assert np.isnan(invalid).any() and np.abs(other - first).max() > 1e-3
@@ -160,12 +166,14 @@ def test_buffers_of_any_magnitude_reach_the_mean_of_the_workers(
 
 def test_repeated_change_cannot_make_a_variance_negative():
     trainer = TorchTrainer(ModelConfig(), lambda: BufferModule(input_scales=0.01))
-    model, optimizer = trainer.create_parameters(0), trainer.create_optimizer(CONFIG)
-    # The change is relative to the variance, so it overshoots only if it is also scaled.
-    gradient = 20 * compute_gradient(trainer, model).values
+    learner = create_learner(trainer)
+    gradient = learner.compute_gradient(GradientTask(0, 3, 0))
     for position in range(CONFIG.rounds):
-        model = model - optimizer.compute_step(model, gradient.copy(), position)
-    assert trainer.layout.split_vector(model)["norm.running_var"].min() == 0
+        # The change is relative to the variance, so it overshoots only if it is also scaled.
+        learner.apply_step(
+            create_step([replace(gradient, values=20 * gradient.values)], position, 0)
+        )
+    assert trainer.layout.split_vector(learner.get_parameters())["norm.running_var"].min() == 0
 
 
 def test_infinite_buffer_that_training_changes_is_named():
@@ -196,14 +204,41 @@ def test_validation_loss_is_the_users_loss_in_evaluation_mode(device):
     assert trainer.compute_loss(model, BATCH) == pytest.approx(expected.item())
 
 
-def test_leader_without_state_steps_like_a_new_optimizer():
+def test_initial_state_makes_a_learner_step_like_a_new_one():
     trainer = TorchTrainer(ModelConfig(), Logistic, lambda m, _: optim.Adam(m.parameters()))
-    model, gradient = trainer.create_parameters(0), trainer.create_parameters(1)
-    used, new = (trainer.create_optimizer(CONFIG) for _ in range(2))
-    used.compute_step(model, model.copy(), 7)
-    used.load_state(None)
-    actual, expected = (item.compute_step(model, gradient.copy(), 2) for item in (used, new))
-    np.testing.assert_array_equal(actual, expected)
+    used, new = create_learner(trainer), create_learner(trainer)
+    used.apply_step(Step(trainer.create_parameters(1), 0, 0))
+    used.load_state(new.save_state())
+    for learner in (used, new):
+        learner.apply_step(Step(trainer.create_parameters(2), 0, 0))
+    np.testing.assert_array_equal(used.get_parameters(), new.get_parameters())
+
+
+class ClampedLogistic(Logistic):
+    def forward(self, numeric, categorical):
+        self.numeric.weight.data.clamp_(-0.01, 0.01)
+        return super().forward(numeric, categorical)
+
+
+@pytest.mark.parametrize("create_optimizer", [None, lambda m, _: optim.Adam(m.parameters(), 0.1)])
+def test_replay_repeats_the_writes_of_the_forward_pass(create_optimizer, device):
+    trainer = TorchTrainer(ModelConfig(), lambda: ClampedLogistic().to(device), create_optimizer)
+    running, replaying = create_learner(trainer), create_learner(trainer, HALVES[0])
+    for position in range(CONFIG.rounds):
+        gradient = running.compute_gradient(GradientTask(0, 2, position))
+        for learner in (running, replaying):
+            learner.apply_step(create_step([gradient], position, 0))
+    np.testing.assert_array_equal(replaying.get_parameters(), running.get_parameters())
+    assert (
+        np.abs(trainer.layout.split_vector(running.get_parameters())["numeric.weight"]).max() < 0.1
+    )
+
+
+def test_unused_parameter_has_no_weight_decay():
+    trainer = models.create_trainer(
+        ModelConfig(), ENCODING, create_optimizer=lambda m, _: optim.AdamW(m.parameters(), 0.1)
+    )
+    assert (trainer.layout.split_vector(run_rounds(trainer, SOURCES, CONFIG))["unused"] == 1).all()
 
 
 def test_initial_values_from_any_global_generator_depend_only_on_the_seed():
@@ -218,9 +253,9 @@ def test_initial_values_from_any_global_generator_depend_only_on_the_seed():
 
 
 def test_state_of_another_optimizer_is_refused():
-    def create_root(optimizer_type):
+    def create_replica(optimizer_type):
         trainer = TorchTrainer(ModelConfig(), Logistic, lambda m, _: optimizer_type(m.parameters()))
-        return trainer.create_optimizer(CONFIG)
+        return create_learner(trainer)
 
     with pytest.raises(InputError, match=r"Adam.*SGD"):
-        create_root(optim.SGD).load_state(create_root(optim.Adam).export_state())
+        create_replica(optim.SGD).load_state(create_replica(optim.Adam).save_state())

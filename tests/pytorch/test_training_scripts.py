@@ -16,7 +16,6 @@ from torch import nn
 from torch.optim.lr_scheduler import StepLR
 from torch.utils.data import DataLoader, Dataset
 
-from gradmesh.errors import InputError
 from gradmesh.pytorch import MeshOptimizer
 from gradmesh.pytorch.batches import start_epoch
 
@@ -183,8 +182,9 @@ def test_script_gives_pytorchs_values(script, max_gradient_norm, provision_kits,
     torch.testing.assert_close(safetensors.torch.load(first), expected, atol=tolerance, rtol=0)
 
 
-def test_statistics_of_unscaled_columns_equal_pytorchs(provision_kits, tmp_path, device):
-    provision_kits(tmp_path, 1, "rounds = 30\nlocal_steps = 8")
+@pytest.mark.parametrize("rounds", [1, 30])
+def test_statistics_of_unscaled_columns_equal_pytorchs(provision_kits, tmp_path, device, rounds):
+    provision_kits(tmp_path, 1, f"rounds = {rounds}\nlocal_steps = 8")
     rows = (SHARDS[1] * torch.tensor([0.01, 1e3, 1e6, 1])).to(device)
     model = nn.Sequential(nn.BatchNorm1d(3), nn.Linear(3, 1)).to(device)
     model.register_buffer("mask", torch.tensor([0, -torch.inf], device=device))
@@ -194,7 +194,7 @@ def test_statistics_of_unscaled_columns_equal_pytorchs(provision_kits, tmp_path,
             (model(rows[:, :3]) - rows[:, 3:]).square().mean().backward()
             optimizer.step()
     sgd = torch.optim.SGD(expected.parameters(), 0.01)
-    for _ in range(30):
+    for _ in range(rounds):
         sgd.zero_grad()
         for _ in range(8):
             (expected(rows[:, :3]) - rows[:, 3:]).square().mean().backward()
@@ -281,10 +281,13 @@ def test_non_finite_minibatch_is_skipped(provision_kits, tmp_path):
     assert model[0].item() == -15
 
 
-def test_change_of_a_frozen_parameter_is_named(provision_kits, tmp_path):
+def test_change_of_a_frozen_parameter_is_kept(provision_kits, tmp_path):
     provision_kits(tmp_path, 1, TRAINING)
-    model = create_model()
-    with start_worker(tmp_path, 0, model, create_optimizer(model)) as optimizer:
-        model["backbone"].weight.data.mul_(0.99)
-        with pytest.raises(InputError, match=r"frozen parameter 'backbone\.weight'"):
-            optimizer.step()
+    for last_round in (5, ROUND_COUNT):
+        model = create_model()
+        with start_worker(tmp_path, 0, model, create_optimizer(model)) as optimizer:
+            while optimizer.round < last_round:
+                model["backbone"].weight.data.mul_(0.99)
+                optimizer.step()
+    expected = create_model()["backbone"].weight * 0.99**ROUND_COUNT
+    torch.testing.assert_close(model["backbone"].weight, expected)

@@ -1,83 +1,13 @@
-"""With the defence, an optimizer still skips what no worker has a gradient for."""
+"""An optimizer skips what no worker has a gradient for, unless the loop zeroes that."""
 
 from functools import partial
 from itertools import product
 
-import numpy as np
 import pytest
 import torch
 from torch import nn
 
-from gradmesh.protocol import Gradient
-from gradmesh.protocol.defense.smoothing import GradientSmoother, SmoothingInverter
-from gradmesh.protocol.defense.sparsity import encode_unused_blocks, intersect_masks
-from gradmesh.simulation.scenario import Scenario
-from gradmesh.simulation.simulator import Simulator
-from gradmesh.simulation.weight_test import create_topology
-from gradmesh.training.pytorch.flat_module import FlatModule
-from gradmesh.training.pytorch.root_optimizer import (
-    BufferAveragingOptimizer,
-    LoopSettings,
-    TorchRootOptimizer,
-)
-from tests.protocol.cluster import create_settings, list_cores, run_to_position
 from tests.pytorch.test_training_scripts import run_workers, start_worker
-
-FREEZE_POSITION = 8
-NO_INDEXES = np.zeros(0, np.intp)
-
-
-class FreezingSource:
-    """From `FREEZE_POSITION` on, only worker 7 has a gradient, and only for the last row."""
-
-    def __init__(self, index):
-        self._index = index
-
-    def compute_gradient(self, task):
-        values = np.random.default_rng([self._index, task.step_index]).random(10, np.float32)
-        if task.position >= FREEZE_POSITION:
-            values[: 8 if self._index == 7 else 10] = 0
-        return Gradient(values, 1.0, task.step_index + task.step_count)
-
-
-def create_learner(index):
-    dense, table = nn.Linear(4, 1, bias=False), nn.Embedding(3, 2, sparse=True)
-    flat_module = FlatModule(nn.ModuleList([dense, table]))
-    optimizers = [torch.optim.AdamW(dense.parameters()), torch.optim.SparseAdam(table.parameters())]
-    optimizer = TorchRootOptimizer(flat_module, optimizers, [])
-    optimizer.settings = LoopSettings([(), ()], frozenset())
-    return FreezingSource(index), BufferAveragingOptimizer(flat_module, optimizer)
-
-
-def test_a_frozen_tensor_and_unused_rows_stay_bit_identical():
-    topology, model = create_topology([13, 13]), np.ones(10, np.float32)
-    simulator = Simulator(Scenario(create_settings(40), *topology, model, create_learner))
-    run_to_position(simulator, FREEZE_POSITION + 4)
-    frozen = list_cores(simulator)[0].relay.version.state.model
-    simulator.run_until_finished()
-    assert (simulator.get_final_models()[0] == frozen).tolist() == [True] * 8 + [False] * 2
-
-
-def test_a_rare_row_of_a_slow_worker_keeps_its_weight():
-    smoother, inverter, shapes = GradientSmoother(NO_INDEXES), SmoothingInverter(), ((1, 1),)
-    applied = []
-    for position in range(600):
-        values = np.array([float(position % 20 == 0)])
-        mask = encode_unused_blocks(values, shapes)
-        smoother.smooth_gradient(values, range(position, position + 1), 20)
-        gradient = inverter.invert_mean(values.copy(), 10, NO_INDEXES)
-        inverter.clear_unused_blocks(gradient, 10, mask, shapes)
-        applied.append(gradient[0])
-    assert applied[-20:] == [pytest.approx(1), *[0] * 19]
-
-
-def test_a_false_mask_hides_no_gradient_of_another_worker():
-    mask = encode_unused_blocks(np.array([1.0, 0.0]), ((2, 1),))
-    assert intersect_masks([mask, b"\xff" * 100]) == mask
-    assert intersect_masks([mask, b""]) == b""
-
-
-UNSEEN_CALL = pytest.mark.xfail(strict=True, raises=AssertionError, reason="each grad is None")
 
 
 def zero_gradients(module, set_to_none):
@@ -91,7 +21,7 @@ def zero_gradients(module, set_to_none):
     [
         *product([(), (9,), range(14)], ["mesh"]),
         *product([(), (9,)], ["module", "optimizer"]),
-        pytest.param((), "tensors", marks=UNSEEN_CALL),
+        ((), "tensors"),
     ],
 )
 def test_zeroed_gradient_of_an_unused_parameter_is_stepped(

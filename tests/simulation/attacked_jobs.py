@@ -9,11 +9,14 @@ from benchmarks.attacks.placement import find_role_seed, parse_faults
 from gradmesh.errors import GradmeshError
 from gradmesh.protocol import InfluenceConfig, NetworkConfig, ProtocolSettings
 from gradmesh.simulation.faults import FaultPlan
+from gradmesh.simulation.scenario import Timing
 from gradmesh.simulation.simulator import Simulator
-from gradmesh.simulation.weight_test import QuadraticSource, create_weight_test
+from gradmesh.simulation.weight_test import create_weight_test
 
 ROUND_COUNT = 64
 NETWORK = NetworkConfig(reroute_rounds=20, liveness_timeout_seconds=0.5, start_timeout_seconds=0.2)
+# All workers start at once, so that no term is skipped and each role is as planned.
+TIMING = Timing(restart_seconds=0)
 
 
 def run_attack(
@@ -28,11 +31,16 @@ def run_attack(
         influence=InfluenceConfig(enabled=is_defended),
         **options,
     )
-    centers = np.eye(len(plain.members), dtype=np.float32)
+
+    def create_attack_source(index, is_flipped):
+        learner = plain.create_learner(index)
+        learner.center = learner.center * (-1) ** is_flipped
+        return learner
+
     scenario = dataclasses.replace(
-        create_weight_test(settings, topology, best_position=ROUND_COUNT),
+        create_weight_test(settings, topology, best_position=ROUND_COUNT, timing=TIMING),
         faults=FaultPlan(faults=parse_faults(attack, attackers)),
-        create_attack_source=lambda i, is_flipped: QuadraticSource(centers[i] * (-1) ** is_flipped),
+        create_attack_source=create_attack_source,
     )
     simulator = Simulator(scenario)
     with suppress(GradmeshError), np.errstate(all="ignore"):
@@ -47,12 +55,14 @@ def list_harms(simulator, baseline):
         return {"time"}
     honest, audit = simulator.schedule.honest_indexes, simulator.audit()
     models, expected = simulator.get_final_models(), baseline.get_final_models()[honest[0]]
+    # An attacker whose pushes are refused is absent.
+    indexes = sorted({*honest} | {*range(len(expected))} - {*audit.missing_workers})
     checks = {
         "time": simulator.queue.now > 2 * baseline.queue.now,
-        "model": not np.allclose(models[honest[0]], expected, rtol=0.1, atol=0),
+        "model": not np.allclose(models[honest[0]][indexes], expected[indexes], rtol=0.1, atol=0),
         "split": len({models[index].tobytes() for index in honest}) > 1,
         "audit": audit.violations,
         "blame": set(honest) & {*audit.missing_workers, *audit.underweighted_workers},
-        "round": simulator.read_states()[honest[0]].round > ROUND_COUNT,
+        "round": simulator.read_states()[honest[0]].published_round > ROUND_COUNT,
     }
     return {name for name, is_harmed in checks.items() if is_harmed}

@@ -37,8 +37,7 @@ def test_a_simulated_attacker_reads_the_data_of_the_job(workspace, keys):
 @pytest.mark.parametrize(
     ("keys", "message"),
     [
-        ('kind = "late_cancel"', r'faults\[0\]: kind = late_cancel .* use "gradient_offset"'),
-        ('kind = "gradient_bias", cancel_rounds = 3', "cancel_rounds .* use period_rounds"),
+        ('kind = "late_cancel"', "late_cancel"),
         ('kind = "gradient_offset", has_holdout = true', r"has_holdout needs data\.holdout"),
     ],
 )

@@ -22,7 +22,7 @@ def compute_run_digest(seed):
     digest = xxhash.xxh3_128()
 
     class HashingObserver(Observer):
-        def observe_write(self, record, is_checkpoint):
+        def observe_write(self, location, record):
             digest.update(record)
 
         def observe_send(self, peer, payload):
@@ -53,6 +53,34 @@ def test_job_that_repeats_rounds_for_long_is_not_given_up(monkeypatch):
     monkeypatch.setattr("gradmesh.simulation.cluster._GIVE_UP_TIMEOUTS", 2)
     faults = [{"kind": "kill", "workers": [5], "start": 0.1, "end": 0.9}]
     assert_equal_weights(run_simulator("flat", 1000, faults))
+
+
+def test_operator_waives_a_required_worker_that_never_returns():
+    faults = [
+        {"kind": "kill", "workers": [0], "start": 0.1},
+        {"kind": "power_loss", "workers": [1, 2, 3, 4, 5], "start": 0.3, "end": 0.3},
+    ]
+    simulator = run_simulator("flat", 100, faults)
+    assert [item.waived_indexes for item in simulator.membership.amendments] == [(0,)]
+    assert_equal_weights(simulator, missing=[0])
+
+
+@pytest.mark.parametrize(
+    ("kind", "expected"),
+    [
+        ("pause", "new"),
+        ("kill", "intact"),
+        ("power_loss", "unverified"),
+        ("disk_loss", "unverified"),
+        ("disk_rollback", "unverified"),
+        ("disk_corruption", "unverified"),
+    ],
+)
+def test_fault_determines_the_condition_of_the_log(kind, expected):
+    simulator = run_simulator(
+        "flat", 20, [{"kind": kind, "workers": [1], "start": 0.3, "end": 0.4}]
+    )
+    assert simulator.workers[1].log_condition == expected
 
 
 def test_message_faults_occur_at_their_rates():

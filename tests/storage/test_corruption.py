@@ -10,70 +10,62 @@ from hypothesis import strategies as st
 
 from gradmesh.simulation.simulated_disk import SimulatedDisk
 from gradmesh.storage import segments
-from gradmesh.storage.log import CommitLog, read_records
 from gradmesh.storage.segments import (
-    FILE_NAMES,
     HEADER_BYTES,
     CorruptLogError,
     UnsupportedLogVersionError,
+    get_segment_name,
 )
+from gradmesh.storage.snapshot import read_store
+from gradmesh.storage.store import DiskStore
 from tests.hypothesis_settings import seeded
+from tests.storage.logs import create_store, list_records
 from tests.storage.memory_cap import MEMORY_CAP_BYTES, run_under_memory_cap
 
 RECORDS = [b"checkpoint" * 5, b"first commit", b"last commit"]
-LIVE_FILE = FILE_NAMES[0]
+FILE_NAMES = [get_segment_name(number) for number in range(3)]
 LIVE_BYTES = HEADER_BYTES + sum(16 + len(record) for record in RECORDS)
 
 
 def create_disk():
-    """Return a disk whose live segment overwrote a longer one with the same first records."""
     disk = SimulatedDisk(random.Random(0))
-    log = CommitLog(disk)
-    log.recover()
-    for records in ([*RECORDS, b"obsolete"], [b"previous checkpoint"], RECORDS):
-        log.write_checkpoint(records[0])
-        for record in records[1:]:
-            log.append(record)
+    create_store(disk, RECORDS, RECORDS, RECORDS)
     return disk
 
 
-def test_records_of_an_overwritten_segment_are_ignored():
-    assert CommitLog(create_disk()).recover() == RECORDS
-
-
-def test_every_bit_flip_in_live_data_is_detected():
+@pytest.mark.parametrize("name", FILE_NAMES)
+def test_every_bit_flip_is_detected(name):
     original = create_disk()
     for offset in range(LIVE_BYTES):
         for bit in range(8):
             disk = original.copy()
-            disk.write(LIVE_FILE, offset, bytes([disk.read(LIVE_FILE, offset, 1)[0] ^ 1 << bit]))
-            with pytest.raises(CorruptLogError):
-                CommitLog(disk).recover()
-
-
-def test_every_truncation_of_live_data_is_detected():
-    for size in range(LIVE_BYTES):
-        disk = create_disk()
-        disk.truncate(LIVE_FILE, size)
-        with pytest.raises(CorruptLogError):
-            CommitLog(disk).recover()
+            disk.write(name, offset, bytes([disk.read(name, offset, 1)[0] ^ 1 << bit]))
+            assert name in DiskStore(disk).damage
 
 
 @pytest.mark.parametrize("name", FILE_NAMES)
-def test_missing_file_is_detected(name):
+def test_every_truncation_is_detected(name):
+    for size in range(LIVE_BYTES):
+        disk = create_disk()
+        content = disk.read(name, 0, size)
+        disk.delete(name)
+        disk.write(name, 0, content)
+        assert name in DiskStore(disk).damage
+
+
+def test_missing_segment_is_detected():
     disk = create_disk()
-    disk.rename(name, "elsewhere")
-    with pytest.raises(CorruptLogError, match=name):
-        CommitLog(disk).recover()
+    disk.delete(FILE_NAMES[1])
+    assert "missing" in DiskStore(disk).damage
 
 
 def test_newer_format_version_is_refused_without_modification(monkeypatch):
     with monkeypatch.context() as patch:
-        patch.setattr(segments, "FORMAT_VERSION", 2)
+        patch.setattr(segments, "FORMAT_VERSION", 3)
         disk = create_disk()
     sync_count = disk.sync_count
-    with pytest.raises(UnsupportedLogVersionError, match=r"version 2, .* version 1") as raised:
-        CommitLog(disk).recover()
+    with pytest.raises(UnsupportedLogVersionError, match=r"version 3, .* version 2") as raised:
+        DiskStore(disk)
     assert not isinstance(raised.value, CorruptLogError)
     assert disk.sync_count == sync_count
 
@@ -93,12 +85,11 @@ def fuzz_log_parser(damage):
     for name in FILE_NAMES:
         Path(name).write_bytes(disk.read(name, 0, disk.get_size(name)))
     try:
-        records = read_records(Path())
+        records = read_store(Path(), list_records)
     except CorruptLogError:
         assert damage
     else:
-        are_headers_erased = not any(b"".join(segments.read_headers(disk)))
-        assert records == ([] if are_headers_erased else RECORDS)
+        assert records == 3 * RECORDS
 
 
 def allocate_above_the_cap():

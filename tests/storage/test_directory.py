@@ -10,27 +10,32 @@ from contextlib import closing, contextmanager
 import pytest
 
 from gradmesh.chunks import Chunks
-from gradmesh.storage.disk import DirectoryDisk, DirectoryReader
+from gradmesh.storage.disk import DirectoryDisk
 from gradmesh.storage.files import write_atomically
 from gradmesh.storage.lock import DirectoryLockedError, is_directory_locked
-from gradmesh.storage.log import CommitLog, read_records
-from gradmesh.storage.segments import FILE_NAMES, HEADER_BYTES, CorruptLogError
+from gradmesh.storage.segments import CorruptLogError, get_segment_name
+from gradmesh.storage.snapshot import read_store
+from gradmesh.storage.store import DiskStore
+from tests.storage.logs import append_record, list_records
 
 PRELUDE = """
 import os, sys, pathlib
 from gradmesh.storage.disk import DirectoryDisk
 from gradmesh.storage.lock import is_directory_locked
-from gradmesh.storage.log import CommitLog
+from gradmesh.storage.store import DiskStore
+from tests.storage.logs import append_record, list_records
 directory = pathlib.Path(sys.argv[1])
-log = CommitLog(DirectoryDisk(directory))
+disk = DirectoryDisk(directory)
 """
 
 WRITE_NUMBERS = """
-records = log.recover()
+store = DiskStore(disk)
+records = list_records(store)
 number = int(records[-1]) if records else -1
 while True:
     number += 1
-    (log.append if number % 3 else log.write_checkpoint)(b"%20000d" % number)
+    append_record(store, b"%20000d" % number, is_new_segment=not number % 3)
+    store.discard_segments(number // 3)
     os.write(1, b"%d\\n" % number)
 """
 
@@ -47,9 +52,12 @@ def start_process(directory, script):
 
 @contextmanager
 def open_log(directory):
-    with closing(CommitLog(DirectoryDisk(directory))) as log:
-        log.recover()
-        yield log
+    with closing(DirectoryDisk(directory)) as disk:
+        yield DiskStore(disk)
+
+
+def read_records(directory):
+    return read_store(directory, list_records)
 
 
 def read_files(directory):
@@ -58,7 +66,7 @@ def read_files(directory):
 
 def get_last_number(records):
     numbers = [int(record) for record in records]
-    assert numbers == list(range(numbers[-1] // 3 * 3, numbers[-1] + 1))
+    assert numbers == list(range(numbers[0] // 3 * 3, numbers[-1] + 1))
     return numbers[-1]
 
 
@@ -75,22 +83,22 @@ def test_concurrent_reader_and_sigkill_see_every_confirmed_record(tmp_path):
             confirmed = max([latest, *map(int, process.stdout.read().split())])
         records = read_records(tmp_path)
         assert confirmed <= get_last_number(records) <= confirmed + 1
-        with closing(CommitLog(DirectoryDisk(tmp_path))) as log:
-            assert log.recover() == records
+        with open_log(tmp_path) as log:
+            assert list_records(log) == records
 
 
-def test_reader_retries_when_its_segment_is_overwritten(tmp_path, monkeypatch):
-    pending_checkpoints = [b"third", b"second"]
-
-    def overwrite_and_get_size(reader, name):
-        while pending_checkpoints:
-            log.write_checkpoint(pending_checkpoints.pop())
-        return (reader.path / name).stat().st_size
+def test_reader_keeps_what_the_worker_deletes_meanwhile(tmp_path):
+    def delete_and_read(reader):
+        append_record(log, b"second", is_new_segment=True)
+        log.discard_segments(1)
+        log.delete_checkpoint(b"digest")
+        return list_records(reader), reader.read_checkpoint(b"digest", 0, 5)
 
     with open_log(tmp_path) as log:
-        log.write_checkpoint(b"first")
-        monkeypatch.setattr(DirectoryReader, "get_size", overwrite_and_get_size)
-        assert read_records(tmp_path) == [b"third"]
+        append_record(log, b"first")
+        log.write_checkpoint(b"digest", [b"model"])
+        assert read_store(tmp_path, delete_and_read) == ([b"first"], b"model")
+    assert read_files(tmp_path).keys() == {"lock", get_segment_name(1)}
 
 
 def test_reader_changes_nothing(tmp_path):
@@ -98,8 +106,8 @@ def test_reader_changes_nothing(tmp_path):
     assert not is_directory_locked(tmp_path)
     assert read_files(tmp_path) == {}
     with open_log(tmp_path) as log:
-        log.write_checkpoint(b"checkpoint")
-    with open(tmp_path / FILE_NAMES[0], "ab") as file:
+        append_record(log, b"checkpoint")
+    with open(tmp_path / get_segment_name(0), "ab") as file:
         file.write(b"a torn tail that is longer than a prefix")
     files = read_files(tmp_path)
     assert read_records(tmp_path) == [b"checkpoint"]
@@ -112,16 +120,16 @@ def test_short_writes_are_continued(tmp_path, monkeypatch):
 
     monkeypatch.setattr(os, "pwritev", write_seven_bytes)
     with open_log(tmp_path) as log:
-        log.write_checkpoint(b"checkpoint")
-        log.append(b"")
-        log.append(b"commit")
+        append_record(log, b"checkpoint")
+        append_record(log, b"")
+        append_record(log, b"commit")
     assert read_records(tmp_path) == [b"checkpoint", b"", b"commit"]
 
 
 def test_record_may_have_more_chunks_than_one_system_call_takes(tmp_path):
     chunks = Chunks([b"%d," % index for index in range(3 * os.sysconf("SC_IOV_MAX"))])
     with open_log(tmp_path) as log:
-        log.write_checkpoint(chunks)
+        append_record(log, chunks)
     assert read_records(tmp_path) == [bytes(chunks)]
 
 
@@ -130,7 +138,8 @@ def test_path_that_another_process_created_is_synced(tmp_path, monkeypatch):
     monkeypatch.setattr(os, "fsync", lambda file: synced_inodes.add(os.fstat(file).st_ino))
     directory = tmp_path / "workers" / "0"
     directory.mkdir(parents=True)
-    with open_log(directory):
+    with open_log(directory) as log:
+        append_record(log, b"record")
         assert synced_inodes >= {p.stat().st_ino for p in (directory, directory.parent, tmp_path)}
 
 
@@ -148,37 +157,17 @@ with open_replacement(directory / "model.safetensors"):
     assert read_files(tmp_path).keys() == {"lock", ".notes.tmp"}
 
 
-def test_disk_use_is_flat_across_checkpoints_and_discards(tmp_path):
-    sizes = set()
-    with open_log(tmp_path) as log:
-        for cycle in range(12):
-            if cycle == 2 or cycle >= 6:
-                log.discard()
-            for _ in range(2):
-                log.write_checkpoint(bytes(5000))
-                log.append(bytes(1000))
-            sizes.add(sum(path.stat().st_size for path in tmp_path.iterdir()))
-    segment_bytes = HEADER_BYTES + 2 * 16 + 6000
-    assert sizes == {2 * segment_bytes, 4 * segment_bytes}
-
-
-def test_discard_keeps_the_corrupt_files(tmp_path):
-    with open_log(tmp_path) as log:
-        log.write_checkpoint(b"checkpoint")
-    (tmp_path / FILE_NAMES[0]).write_bytes(b"damaged")
-    with pytest.raises(CorruptLogError, match=str(tmp_path)):
-        read_records(tmp_path)
-    with closing(CommitLog(DirectoryDisk(tmp_path))) as log:
-        with pytest.raises(CorruptLogError):
-            log.recover()
-        with pytest.raises(ValueError, match="must succeed"):
-            log.write_checkpoint(b"too early")
-        log.discard()
-        with pytest.raises(ValueError, match="first record"):
-            log.append(b"no checkpoint")
-        log.write_checkpoint(b"new")
-    assert read_records(tmp_path) == [b"new"]
-    assert (tmp_path / f"{FILE_NAMES[0]}.corrupt").read_bytes() == b"damaged"
+def test_only_the_latest_corrupt_files_are_kept(tmp_path):
+    for number in (1, 0):
+        with open_log(tmp_path) as log:
+            append_record(log, b"first")
+            append_record(log, b"second", is_new_segment=number)
+        (tmp_path / get_segment_name(number)).write_bytes(b"damaged")
+        with pytest.raises(CorruptLogError, match=str(tmp_path)):
+            read_records(tmp_path)
+        with open_log(tmp_path):
+            assert [path.read_bytes() for path in tmp_path.glob("*.corrupt")] == [b"damaged"]
+        assert read_records(tmp_path) == [b"first"][:number]
 
 
 def test_directory_cannot_be_opened_twice_in_one_process(tmp_path):
@@ -194,7 +183,7 @@ def test_lock_is_neither_lost_to_a_fork_nor_kept_by_one(tmp_path):
     script = """
 assert is_directory_locked(directory)
 if os.fork() == 0:
-    log.close()
+    disk.close()
     os._exit(0)
 os.wait()
 if os.fork() == 0:
@@ -216,8 +205,8 @@ sys.stdin.read()
 def test_lock_query_never_makes_a_starting_worker_fail(tmp_path):
     script = """
 for _ in range(3000):
-    log.close()
-    log = CommitLog(DirectoryDisk(directory))
+    disk.close()
+    disk = DirectoryDisk(directory)
 """
     with start_process(tmp_path, script) as process:
         while process.poll() is None:

@@ -11,9 +11,11 @@ from contextlib import closing
 import pytest
 
 from gradmesh.simulation.simulated_disk import SimulatedDisk
+from gradmesh.storage.counter import CommitCounter
 from gradmesh.storage.disk import DirectoryDisk
-from gradmesh.storage.log import CommitLog
-from gradmesh.storage.segments import FILE_NAMES, HEADER_BYTES, CorruptLogError
+from gradmesh.storage.segments import HEADER_BYTES, get_segment_name
+from gradmesh.storage.store import DiskStore
+from tests.storage.logs import create_store, list_records
 
 OPEN_DIRECTORY = """
 import pathlib, sys
@@ -22,30 +24,24 @@ DirectoryDisk(pathlib.Path(sys.argv[1]))
 """
 
 
-def test_a_log_with_records_and_two_zeroed_headers_is_corrupt(tmp_path):
+def test_a_log_with_records_and_a_zeroed_header_is_corrupt(tmp_path):
     with closing(DirectoryDisk(tmp_path)) as disk:
-        log = CommitLog(disk)
-        log.recover()
-        log.write_checkpoint(b"record")
-        for name in FILE_NAMES:
-            disk.write(name, 0, bytes(HEADER_BYTES))
+        create_store(disk, [b"record"])
+        disk.write(get_segment_name(0), 0, bytes(HEADER_BYTES))
 
-        with pytest.raises(CorruptLogError):
-            CommitLog(disk).recover()
+        assert DiskStore(disk).damage
 
 
 @pytest.mark.parametrize("seed", range(8))
-def test_a_last_record_that_is_damaged_after_a_power_loss_is_corrupt(seed):
-    disk = SimulatedDisk(random.Random(seed))
-    log, name = CommitLog(disk), FILE_NAMES[0]
-    log.recover()
-    log.write_checkpoint(b"checkpoint")
-    log.append(b"record")
+def test_a_log_whose_last_record_is_damaged_after_a_power_loss_is_not_intact(seed):
+    disk, counter, name = SimulatedDisk(random.Random(seed)), CommitCounter(), get_segment_name(0)
+    create_store(disk, [b"first", b"record"], counter=counter)
     disk.crash(lose_unsynced=True)
     disk.write(name, disk.get_size(name) - 1, b"?")
 
-    with pytest.raises(CorruptLogError):
-        CommitLog(disk).recover()
+    store = DiskStore(disk, counter)
+    assert not store.is_intact
+    assert list_records(store) == [b"first"]
 
 
 def test_a_program_that_copies_its_state_directory_keeps_other_writers_out(tmp_path):
@@ -66,7 +62,7 @@ def test_a_forked_child_does_not_keep_the_lock(tmp_path):
         os.read(started, 1)
     try:
         with closing(DirectoryDisk(tmp_path)) as disk:
-            assert CommitLog(disk).recover() == []
+            assert list_records(DiskStore(disk)) == []
     finally:
         os.write(resume, b"x")
         os.waitpid(pid, 0)
@@ -77,5 +73,5 @@ def test_a_flock_of_the_user_on_the_directory_is_no_conflict(tmp_path):
     fcntl.flock(descriptor, fcntl.LOCK_EX)
 
     with closing(DirectoryDisk(tmp_path)) as disk:
-        assert CommitLog(disk).recover() == []
+        assert list_records(DiskStore(disk)) == []
     os.close(descriptor)

@@ -7,14 +7,14 @@ import pytest
 
 from gradmesh.data.reader import read_all
 from gradmesh.data.row_cache import pack_rows, unpack_rows
-from gradmesh.optimizers import create_root_optimizer
-from gradmesh.protocol import GradientTask
+from gradmesh.optimizers import Optimizer
+from gradmesh.protocol import GradientTask, Step
 from gradmesh.provisioning.preflight import check_job
 from gradmesh.training.config import TrainingConfig
 from gradmesh.training.defaults import resolve_gradient_floor, resolve_local_steps
 from gradmesh.training.layout import ParameterLayout, TensorSpec
 from gradmesh.worker.job_worker import create_checked_trainer, create_sampler, create_worker_learner
-from tests.optimizers.test_root import create_config
+from tests.optimizers.steps import create_config
 
 ROW_COUNT, GROUP_COUNT, GROUP_ROW_COUNT, GROUP_POSITIVE_COUNT = 1_000_000, 6, 1000, 4
 
@@ -44,12 +44,12 @@ def test_rare_groups_are_scored_near_their_positive_rate(tmp_path, kind, is_cate
     groups = write_job(tmp_path, is_categorical, tables)
     manifest = check_job(tmp_path / "job.toml").manifest
     trainer = create_checked_trainer(manifest)
-    _, optimizer = create_worker_learner(manifest, trainer, None, ROW_COUNT)
+    learner = create_worker_learner(manifest, trainer, None, ROW_COUNT)
     rows = pack_rows(read_all(tmp_path / "shard.parquet", manifest.encoding))
-    model, numeric_count = trainer.create_parameters(0), manifest.encoding.numeric_count
+    model, numeric_count = learner.get_parameters(), manifest.encoding.numeric_count
     for position in range(8000):
         batch = unpack_rows(rows, numeric_count, (1024 * position + np.arange(1024)) % ROW_COUNT)
-        model -= optimizer.compute_step(model, trainer.compute_gradient(model, batch)[1], position)
+        learner.apply_step(Step(trainer.compute_gradient(model, batch)[1], position, 0))
     scores = trainer.predict(model, unpack_rows(rows, numeric_count, np.flatnonzero(groups)))
     predicted_counts = np.bincount(groups[groups > 0] - 1, scores)
     assert predicted_counts.min() > 0.001 * GROUP_ROW_COUNT
@@ -61,11 +61,12 @@ def compute_rare_gradient_steps(shape, value, round_count):
     config = create_config(rounds=9000, schedule="constant")
     config = resolve_gradient_floor(config, [ROW_COUNT], "workers")
     layout = ParameterLayout([TensorSpec("tensor", shape)])
-    optimizer = create_root_optimizer(layout, config, ["tensor"] if shape == (1, 1) else [])
     model, steps = np.zeros(layout.parameter_count, np.float32), []
+    optimizer = Optimizer(layout, config, model, ["tensor"] if shape == (1, 1) else [])
     for position in range(round_count):
         residual = 1 / 500 - (position % 500 == 250)
-        steps.append(optimizer.compute_step(model, model + value * residual / 1024, position).sum())
+        step = Step(model + value * residual / 1024, position, 0)
+        steps.append(optimizer.compute_update(step).sum())
     return np.array(steps)
 
 
@@ -117,16 +118,17 @@ def predict_counts_after_short_job(tmp_path, worker_count=4):
         pq.write_table(table[index::worker_count], tmp_path / f"part-{index}.parquet")
     job_path.write_text('data.shards = "part-*"\nmodel.l2 = 1e-7\ntraining.rounds = 64')
     manifest = check_job(job_path).manifest
-    trainer, sources = create_checked_trainer(manifest), []
+    trainer, learners = create_checked_trainer(manifest), []
     for index, row_count in enumerate(manifest.row_counts):
         sampler = create_sampler(manifest, index, tmp_path / f"part-{index}.parquet")
-        source, optimizer = create_worker_learner(manifest, trainer, sampler, row_count)
-        sources.append(source)
-    model, step_count = trainer.create_parameters(0), manifest.job.training.local_steps
+        learners.append(create_worker_learner(manifest, trainer, sampler, row_count))
+    step_count = manifest.job.training.local_steps
     for position in range(64):
-        task = GradientTask(model, position * step_count, step_count, position)
-        gradient = np.mean([source.compute_gradient(task).values for source in sources], axis=0)
-        model -= optimizer.compute_step(model, gradient, position)
+        task = GradientTask(position * step_count, step_count, position)
+        gradient = np.mean([learner.compute_gradient(task).values for learner in learners], axis=0)
+        for learner in learners:
+            learner.apply_step(Step(gradient.copy(), position, task.step_index))
+    model = learners[0].get_parameters()
     scores = trainer.predict(model, read_all(tmp_path / "shard.parquet", manifest.encoding))
     return np.bincount(groups, scores)[1:]
 
@@ -135,7 +137,6 @@ def test_a_short_job_inverts_no_rare_flag(tmp_path):
     assert predict_counts_after_short_job(tmp_path).min() > 0.001 * GROUP_ROW_COUNT
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The last 20 steps are clipped")
 def test_a_short_job_scores_rare_flags_near_their_positive_rate(tmp_path):
     mean_count = predict_counts_after_short_job(tmp_path).mean()
     assert mean_count == pytest.approx(GROUP_POSITIVE_COUNT, rel=0.25)

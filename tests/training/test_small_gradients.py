@@ -3,10 +3,10 @@
 import numpy as np
 import pytest
 
-from gradmesh.optimizers import create_root_optimizer
+from gradmesh.optimizers import Optimizer
 from gradmesh.training.defaults import resolve_gradient_floor
 from gradmesh.training.layout import ParameterLayout, TensorSpec
-from tests.optimizers.test_root import create_config, run_steps
+from tests.optimizers.steps import create_config, run_steps
 
 BATCH_SIZE, ROUNDS = 2048, 2000
 
@@ -14,8 +14,8 @@ BATCH_SIZE, ROUNDS = 2048, 2000
 def train_tensor(initial_values, compute_gradient):
     config = resolve_gradient_floor(create_config(rounds=ROUNDS), [10**6] * 2, "workers")
     layout = ParameterLayout([TensorSpec("tensor", initial_values.shape)])
-    optimizer = create_root_optimizer(layout, config)
-    model = run_steps(optimizer, initial_values.ravel(), range(ROUNDS), compute_gradient)[-1]
+    optimizer = Optimizer(layout, config, initial_values.ravel())
+    model = run_steps(optimizer, range(ROUNDS), compute_gradient)[-1]
     return model.reshape(initial_values.shape)
 
 

@@ -7,10 +7,10 @@ import resource
 import socket
 
 import pytest
+from gradmesh.protocol import compute_max_packet_bytes
 
 from gradmesh.chunks import Chunks
 from gradmesh.errors import GradmeshError, InputError
-from gradmesh.protocol.messages import compute_max_message_bytes
 from gradmesh.transport.certificates import issue_certificate
 from gradmesh.transport.connection import Connection
 from gradmesh.transport.endpoint import Endpoint, Limits
@@ -185,7 +185,7 @@ async def test_message_of_a_40_million_parameter_model_arrives_once_after_a_cut(
             if len(transports) == 1 and self.received_bytes > parameter_count:
                 transports[0].abort()
 
-    options = {"max_frame_bytes": compute_max_message_bytes(parameter_count)}
+    options = {"max_frame_bytes": compute_max_packet_bytes(parameter_count)}
     endpoint_type = create_observable_endpoint_type(transports, InterruptedConnection)
     dialer = await mesh.start_worker(0, **options)
     listener = await mesh.start_worker(1, endpoint_type=endpoint_type, **options)

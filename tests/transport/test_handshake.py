@@ -16,8 +16,9 @@ from gradmesh.transport.certificates import (
     get_identity,
     issue_certificate,
 )
-from gradmesh.transport.errors import RefusedError
+from gradmesh.transport.errors import LinkError, RefusedError
 from gradmesh.transport.framing import encode_length
+from gradmesh.transport.handshake import check_hello, negotiate_version
 from tests.transport.mesh import HELLO, HOST, run_with_mesh
 
 
@@ -30,10 +31,20 @@ async def send_raw_bytes(address, context, data):
             await reader.read()
 
 
+def test_peers_use_their_highest_common_protocol_version():
+    old, middle, new = (
+        msgspec.structs.replace(HELLO, min_protocol_version=low, protocol_version=high)
+        for low, high in ((None, 3), (3, 5), (4, 6))
+    )
+    assert negotiate_version(old, middle) == negotiate_version(middle, old) == 3
+    assert negotiate_version(middle, new) == negotiate_version(new, middle) == 5
+    with pytest.raises(LinkError, match=r"3 to 3 here and 4 to 6 at the peer\. Install"):
+        check_hello(old, new)
+
+
 @pytest.mark.parametrize(
     ("field", "value", "remedy"),
     [
-        ("protocol_version", 2, "Install compatible"),
         ("job", "job-b", "same `gradmesh provision` run"),
         ("model_layout", "layout-b", "same [model] table"),
         ("feature_schema", "schema-b", "same `gradmesh provision` run"),

@@ -60,7 +60,7 @@ def store_case(seed: int, recovery: bool = False):
         (scenario.sites, scenario.members),
         case.empty_workers,
         len(scenario.initial_model) - len(scenario.members),
-        scenario.create_learner(0)[0].best_position,
+        scenario.create_learner(0).best_position,
         scenario.faults,
         scenario.seed,
         scenario.timing,

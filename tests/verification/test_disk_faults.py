@@ -76,7 +76,10 @@ def test_a_job_finishes_after_every_log_was_corrupted(trigger):
 
 def test_halves_that_start_apart_finish_with_one_model():
     partition = TriggeredFault(Partition(workers=(0, 1, 2)), "start", seconds=5)
-    assert_nothing_lost(create_trial(partition, worker_count=6))
+    report = check_trial(trial := create_trial(partition, worker_count=6))
+    assert report.passed and not report.exemptions and report.counts["finished workers"] == 6
+    # The half with the lowest index is a quorum, and starts after the start timeout.
+    assert_equal_weights(trial.simulator, missing=[3, 4, 5])
 
 
 def test_a_power_loss_names_only_the_disk_that_ignores_syncs(monkeypatch):
@@ -88,7 +91,7 @@ def test_a_power_loss_names_only_the_disk_that_ignores_syncs(monkeypatch):
         simulator.inject_fault(fault := PowerLoss(workers=(1, 2, 3)))
     simulator.remove_fault(fault)
     simulator.run_until_finished()
-    assert {index for index, state in simulator.read_states().items() if state.findings} == {2}
+    assert {finding.worker for finding in simulator.audit().findings} == {2}
     assert_equal_weights(simulator)
 
 
@@ -101,4 +104,4 @@ def test_only_simultaneous_damage_to_a_quorum_exempts_lost_rounds(interval, may_
         ),
         rounds=100,
     )
-    assert check_trial(trial).passed and bool(trial.unsafe_versions) == may_lose_rounds
+    assert check_trial(trial).passed and bool(trial.unsafe_entries) == may_lose_rounds

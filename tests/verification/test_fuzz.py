@@ -13,21 +13,10 @@ from gradmesh.verification.fuzz.trial import Trial
 from tests.protocol.cluster import assert_equal_weights, create_simulator, run_simulator
 from tests.verification.stored_cases import check_stored_case, list_case_names
 
-REPEAT_LIMIT = "another full rollback would repeat over twice the job's rounds"
-ROUNDING_NOISE = "the defence amplifies the rounding noise of 8-bit shares"
 FAILURE_REASONS = {
-    "1007001": "with the defence, a slow worker averages its gradients over more rounds",
-    "1100864": REPEAT_LIMIT,
-    "1201185": ROUNDING_NOISE,
-    "1100888": "with the defence, a slow worker averages its gradients over more rounds",
-    "1203430": "the job awaits a removed worker, because the only other one has restarted",
-    "710576": "leaders are tried one at a time",
-    "recovery-1201317": REPEAT_LIMIT,
-    "recovery-1201564": REPEAT_LIMIT,
-    "recovery-1202484": ROUNDING_NOISE,
-    "recovery-1202796": ROUNDING_NOISE,
-    "recovery-1203606": ROUNDING_NOISE,
-    "recovery-1203853": "two disks are restored while the only holder of the result is absent",
+    "1203430": "the ledger does not model a late change of members",
+    "1400008": "the ledger overestimates the weight of a worker that was added late",
+    "720967": "a restarted job stalls beside gateways whose disks hang",
 }
 
 
@@ -46,9 +35,9 @@ def test_stored_case_passes(request, name):
 
 
 @pytest.mark.parametrize("seed", [1_000_169, 1_000_874])
-def test_a_worker_that_misses_only_the_rollback_to_the_initial_model_is_not_named(seed):
+def test_an_amendment_at_the_start_restores_nothing_and_names_nobody(seed):
     report = check_trial(Trial(create_control_case(create_case(seed))))
-    assert report.passed and report.counts["rollbacks"], str(report)
+    assert report.passed and not report.counts["restores"], str(report)
     assert not report.counts["results that name a worker"]
 
 
@@ -61,7 +50,7 @@ def test_an_early_addition_has_its_share_of_an_unconverged_model(seed):
 def test_command_replays_a_seed_exactly():
     command = [sys.executable, "-m", "gradmesh.verification.fuzz", "1", "--trace"]
     output = subprocess.check_output(command, text=True)
-    assert "signs proposal" in output and output.endswith("1 passed, 0 failed\n")
+    assert "logs result" in output and output.endswith("1 passed, 0 failed\n")
     assert subprocess.check_output(command, text=True) == output
 
 

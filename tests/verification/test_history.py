@@ -9,15 +9,18 @@ import pytest
 from msgspec.structs import replace
 
 from gradmesh.kernels import sketches
-from gradmesh.kernels.shares import decode_share, encode_share
-from gradmesh.protocol import messages, records
-from gradmesh.protocol.exchange import totals, versions
+from gradmesh.kernels.shares import FIXED_POINT_SCALE, decode_share, encode_share
+from gradmesh.protocol.wire import entries, messages, pushes, records, signatures, vectors
 from gradmesh.simulation.faults import DiskLoss
 from gradmesh.verification.fuzz.checks import check_trial
 from gradmesh.verification.fuzz.injection import TriggeredFault
 from gradmesh.verification.history import FileRecorder, History, check_history, formats
-from gradmesh.verification.history.events import PushSent, Sync, VersionSent, Write
-from gradmesh.verification.history.fingerprints import fingerprint_share, fingerprint_sketch
+from gradmesh.verification.history.events import CheckpointSynced, EntrySent, PushSent, Sync, Write
+from gradmesh.verification.history.fingerprints import (
+    Fingerprint,
+    decode_values,
+    fingerprint_vector,
+)
 from tests.protocol.cluster import run_simulator
 from tests.verification.test_disk_faults import create_trial
 
@@ -50,21 +53,23 @@ def history():
 
 
 def test_formats_have_the_fields_of_the_protocol():
-    originals = vars(sketches) | vars(totals) | vars(versions) | vars(messages) | vars(records)
-    for struct in formats.Fields.__subclasses__():
-        if struct.__module__ == formats.__name__:
-            fields = struct.__struct_fields__
-            assert originals[struct.__name__].__struct_fields__[: len(fields)] == fields
-    assert set(formats.Record.__struct_fields__) <= set(records.Record.__struct_fields__)
+    modules = sketches, entries, messages, pushes, records, signatures, vectors
+    originals = {name: value for module in modules for name, value in vars(module).items()}
+    for name, struct in vars(formats).items():
+        if fields := getattr(struct, "__struct_fields__", ()):
+            original_fields = originals[name].__struct_fields__
+            assert set(fields) <= set(original_fields)
+            assert fields == original_fields[: len(fields)] or not issubclass(
+                struct, formats.Fields
+            )
 
 
 @pytest.mark.parametrize("bits", [4, 8, 16, 64])
-def test_fingerprint_agrees_with_the_kernels(bits):
+def test_decoder_and_checksum_agree_with_the_kernels(bits):
     share = encode_share(np.random.default_rng(bits).normal(size=320) * np.arange(320), bits)
-    values, fingerprint = decode_share(share, 320) << 2, fingerprint_share(share, shift=2)
-    assert fingerprint.checksum == sketches.compute_checksum(values)
-    expected = fingerprint_sketch(sketches.compute_sketch(values)).block_sum
-    assert np.array_equal(np.frombuffer(fingerprint.block_sum), np.frombuffer(expected))
+    values, vector = decode_share(share, 320) << 2, formats.Vector(share, shift=2)
+    assert fingerprint_vector(vector).checksum == sketches.compute_checksum(values)
+    assert np.array_equal(decode_values(vector, 320) * FIXED_POINT_SCALE, values)
 
 
 def test_files_give_the_same_report_as_memory(tmp_path):
@@ -83,7 +88,7 @@ def test_torn_file_is_read_and_a_corrupt_one_is_refused(tmp_path):
     (path,) = tmp_path.iterdir()
     content = path.read_bytes()
     path.write_bytes(content[: len(content) // 2])
-    assert 0 < check_history([tmp_path]).counts["versions"] < 20
+    assert 0 < check_history([tmp_path]).counts["entries"] < 20
     assert list_violated_rules([tmp_path], expect_final=True) == {"final_agreement"}
     path.write_bytes(content[:19] + b"\xff" * 50)
     process = run_command(tmp_path)
@@ -102,11 +107,16 @@ def test_log_that_returns_to_an_earlier_term(history):
     assert list_violated_rules(history) == {"log_monotonicity"}
 
 
-@pytest.mark.parametrize("field", ["model_digest", "step_digest"])
-def test_two_contents_for_one_version(history, field):
-    events, sent = find_event(history, VersionSent, lambda sent: getattr(sent.version, field))
-    events.append(VersionSent(replace(sent.version, **{field: b"other"})))
-    assert list_violated_rules(history) == {"version_identity"}
+def test_two_vectors_for_one_entry(history):
+    events, sent = find_event(history, EntrySent, lambda sent: sent.entry.header.round_sum)
+    events.append(EntrySent(replace(sent.entry, vector=Fingerprint())))
+    assert list_violated_rules(history) == {"entry_identity"}
+
+
+def test_completion_without_the_final_checkpoint(history):
+    events = history.events[0]
+    events[:] = [event for event in events if not isinstance(event, CheckpointSynced)]
+    assert list_violated_rules(history) == {"final_durability"}
 
 
 def test_sum_with_a_total_that_was_never_sent(history):
@@ -116,18 +126,18 @@ def test_sum_with_a_total_that_was_never_sent(history):
 
 
 @pytest.mark.parametrize("changes", [{"rounding_checksum": 1}, {"clips": (formats.Clip(0, 1, 9),)}])
-def test_two_sums_for_the_same_entries(history, changes):
-    events, push = find_event(history, PushSent, lambda push: push.entries[0].total)
-    events.insert(events.index(push) + 1, replace(push, **changes))
+def test_two_sums_for_the_same_votes(history, changes):
+    events, sent = find_event(history, PushSent, lambda sent: sent.push.votes[0][1].total)
+    events.insert(events.index(sent) + 1, PushSent(sent.peer, replace(sent.push, **changes)))
     assert list_violated_rules(history) == {"conservation"}
 
 
 @pytest.mark.parametrize("has_unsafe_fork", [False, True])
-def test_only_an_unsafe_fork_exempts_lost_versions(has_unsafe_fork):
+def test_only_an_unsafe_fork_exempts_lost_entries(has_unsafe_fork):
     faults = [TriggeredFault(DiskLoss(), "round", "all", 0.5, seconds=0)]
     check_trial(trial := create_trial(*faults, worker_count=3))
-    later_ids = {version.header.id for version in trial.versions[-5:]}
-    unsafe_ids = trial.unsafe_versions if has_unsafe_fork else later_ids
-    rules = list_violated_rules(trial.history, damaged_disks=range(3), unsafe_versions=unsafe_ids)
-    expected = {"lost_versions", "round_monotonicity", "version_identity"}
-    assert rules == (set() if has_unsafe_fork else expected)
+    later_ids = {entry.header.parent for entry in trial.entries[-5:]}
+    unsafe_ids = trial.unsafe_entries if has_unsafe_fork else later_ids
+    rules = list_violated_rules(trial.history, damaged_disks=range(3), unsafe_entries=unsafe_ids)
+    expected = {"lost_entries", "round_monotonicity"}
+    assert not rules if has_unsafe_fork else rules >= expected

@@ -4,33 +4,41 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from gradmesh.protocol import WorkerCore
-from gradmesh.protocol.exchange import aggregator, summing, versions, votes
-from gradmesh.protocol.exchange.versions import Version
-from gradmesh.protocol.membership import roster
-from gradmesh.protocol.membership.terms import Election
-from gradmesh.protocol.records import Committer
-from gradmesh.simulation.faults import DiskLoss, Kill, Partition, PowerLoss
+from gradmesh.optimizers import Optimizer
+from gradmesh.protocol import LearnerState, Node, RoundPlan
+from gradmesh.protocol.consensus import quorums, roster
+from gradmesh.protocol.consensus.committer import Committer
+from gradmesh.protocol.consensus.terms import Election
+from gradmesh.protocol.progress import participation, replica, transitions
+from gradmesh.protocol.progress.job_log import JobLog
+from gradmesh.protocol.reduce import aggregator, proposals, summing
+from gradmesh.protocol.reduce.blocks import encode_vector
+from gradmesh.simulation.faults import DiskLoss, DiskRollback, Kill, Partition, PowerLoss
 from gradmesh.simulation.simulated_disk import SimulatedDisk
 from gradmesh.simulation.weight_test import create_topology, create_weight_test
 from gradmesh.verification.fuzz.cases import FuzzCase
 from gradmesh.verification.fuzz.checks import check_trial
 from gradmesh.verification.fuzz.injection import TriggeredFault
 from gradmesh.verification.fuzz.trial import Trial
-from gradmesh.verification.history.fingerprints import MODULUS, fingerprint_share
-from tests.protocol.cluster import create_settings
+from gradmesh.verification.history.fingerprints import MODULUS, fingerprint_vector
+from gradmesh.worker.recovery import Recovery
+from tests.protocol.cluster import create_settings, run_to_position
 
 # Workers 0 and 1 lead, and worker 2 aggregates the pushes of workers 3 and 4.
 CHAIN = create_topology([2, 1, 2], {0: [0], 1: [0], 2: [1]})
 FLAT = create_topology([5])
 
 
-def run_trial(*faults, topology=CHAIN):
-    """Return the rules that the checks found violated, and the audit of the final disks."""
+def create_trial(*faults, topology=CHAIN, rounds=40):
     settings = create_settings(
-        40, reroute_rounds=15, liveness_timeout_seconds=0.3, start_timeout_seconds=0.5
+        rounds, reroute_rounds=15, liveness_timeout_seconds=0.3, start_timeout_seconds=0.5
     )
-    trial = Trial(FuzzCase(create_weight_test(settings, topology), faults))
+    return Trial(FuzzCase(create_weight_test(settings, topology), faults))
+
+
+def run_trial(*faults, **options):
+    """Return the rules that the checks found violated, and the audit of the final disks."""
+    trial = create_trial(*faults, **options)
     return {rule for rule, _ in check_trial(trial).violations}, trial.simulator.audit()
 
 
@@ -41,18 +49,19 @@ def wrap_function(monkeypatch, owner, name, wrapper):
 
 def change_last_push(monkeypatch, role, change):
     def sum_changed_pushes(original, pushes, *arguments):
-        return original([*pushes[:-1], *change(pushes[-1])], *arguments)
+        if (pushes[0].sender == 2) == (role == "aggregator"):
+            pushes = [*pushes[:-1], *change(pushes[-1])]
+        return original(pushes, *arguments)
 
-    target = {"aggregator": (summing, "merge_pushes"), "root": (summing, "sum_shares")}[role]
-    wrap_function(monkeypatch, *target, sum_changed_pushes)
+    wrap_function(monkeypatch, summing, "add_vectors", sum_changed_pushes)
 
 
 def drop_vector(push):
-    return [replace(push, share=None)]
+    return [replace(push, vector=encode_vector(np.zeros(5, np.float32), 16, 0.0))]
 
 
 def double_vector(push):
-    return [replace(push, shift=push.shift + 1)]
+    return [replace(push, vector=replace(push.vector, shift=push.vector.shift + 1))]
 
 
 def repeat_push(push):
@@ -60,8 +69,8 @@ def repeat_push(push):
 
 
 def declare_vector_as_rounding(push):
-    checksum = (push.rounding_checksum + fingerprint_share(push.share).checksum) % MODULUS
-    return [replace(push, share=None, rounding_checksum=checksum)]
+    checksum = (push.rounding_checksum + fingerprint_vector(push.vector).checksum) % MODULUS
+    return drop_vector(replace(push, rounding_checksum=checksum))
 
 
 def test_engine_without_a_planted_bug_passes():
@@ -74,8 +83,7 @@ def test_engine_without_a_planted_bug_passes():
 def test_dropped_or_doubled_worker(monkeypatch, role, change):
     change_last_push(monkeypatch, role, change)
     rules, audit = run_trial()
-    is_listed_twice = (role, change) == ("aggregator", repeat_push)
-    assert ("exactly_once" if is_listed_twice else "conservation") in rules
+    assert "conservation" in rules
     assert audit.verdict == "failed" and "online audit" in audit.violations[0]
 
 
@@ -85,13 +93,12 @@ def test_dropped_worker_that_the_checksums_hide(monkeypatch):
     assert "conservation" in rules and audit.verdict == "failed"
 
 
-def test_worker_that_is_dropped_with_its_entry(monkeypatch):
-    def add_other_push(original, inbox, push, *arguments):
-        if push.entries[0].index != 4:
-            original(inbox, push, *arguments)
+def test_worker_that_is_dropped_with_its_vote(monkeypatch):
+    def select_other_pushes(original, pushes):
+        return original([push for push in pushes if push.sender != 4])
 
-    wrap_function(monkeypatch, aggregator.Inbox, "add_push", add_other_push)
-    rules, audit = run_trial()
+    wrap_function(monkeypatch, proposals, "select_pushes", select_other_pushes)
+    rules, audit = run_trial(topology=create_topology([5], outbound_only=[4]))
     assert "named_without_cause" in rules
     assert not audit.passed and 4 in audit.missing_workers
 
@@ -100,38 +107,79 @@ def test_biased_step(monkeypatch):
     def add_bias(original, *arguments):
         return original(*arguments) + np.eye(5, dtype=np.float32)[0] / 40
 
-    wrap_function(monkeypatch, summing, "convert_balance", add_bias)
-    assert "weights" in run_trial()[0]
+    wrap_function(monkeypatch, replica, "decode_mean", add_bias)
+    assert "replay" in run_trial()[0]
 
 
-@pytest.mark.parametrize(
-    ("field", "rule"),
-    [
-        ("term", "push_durability"),
-        ("root_input", "version_durability"),
-        ("final", "final_durability"),
-    ],
-)
-def test_send_before_sync(monkeypatch, field, rule):
-    def write_without_waiting(original, committer, callback=None, **changes):
-        original(committer, None if field in changes else callback, **changes)
-        if field in changes and callback:
-            vars(committer).setdefault("early_callbacks", []).append(callback)
+def test_absence_that_is_neither_repaired_nor_named(monkeypatch):
+    def record_no_absence(original, workers, round_sum, *arguments):
+        parts = original(workers, round_sum, *arguments)
+        is_present = parts.is_contributing | parts.is_absent
+        return parts._replace(is_contributing=is_present, is_absent=~is_present)
 
-    def poll_after_callbacks(original, core, now):
-        actions = original(core, now)
-        for callback in vars(core.committer).pop("early_callbacks", ()):
-            callback(now)
-        return actions + original(core, now)
-
-    wrap_function(monkeypatch, Committer, "write", write_without_waiting)
-    wrap_function(monkeypatch, WorkerCore, "poll", poll_after_callbacks)
-    assert rule in run_trial()[0]
+    wrap_function(monkeypatch, participation, "record_reports", record_no_absence)
+    assert "weights" in run_trial(TriggeredFault(Kill(workers=(4,)), "round", progress=0.3))[0]
 
 
-def test_proposal_that_is_acknowledged_without_a_sync(monkeypatch):
-    monkeypatch.setattr(Committer, "write_version", lambda *_: None)
+def test_worker_that_a_sum_lists_twice(monkeypatch):
+    def sum_last_push_twice(original, pushes, *arguments):
+        return original([*pushes, pushes[-1]], *arguments)
+
+    wrap_function(monkeypatch, aggregator, "compute_sum", sum_last_push_twice)
+    monkeypatch.setattr("gradmesh.simulation.cluster._GIVE_UP_TIMEOUTS", 3)
+    assert "exactly_once" in run_trial()[0]
+
+
+def test_checkpoint_that_is_loaded_without_the_moments(monkeypatch):
+    def load_parameters(original, optimizer, state):
+        original(optimizer, LearnerState(state.parameters))
+
+    wrap_function(monkeypatch, Optimizer, "load_state", load_parameters)
+    restart = TriggeredFault(Kill(), "round", "all", 0.9, seconds=0)
+    assert "replay" in run_trial(restart, rounds=100)[0]
+
+
+def test_vote_that_is_sent_before_its_sync(monkeypatch):
+    wrap_function(monkeypatch, Committer, "request_sync", lambda request, self: 0 * request(self))
+    assert {"push_durability", "entry_durability"} <= run_trial()[0]
+
+
+def test_entry_that_its_leader_sends_before_its_sync(monkeypatch):
+    def append_without_waiting(job_log, entry, round_input, callback):
+        job_log.append_entry(entry)
+        callback(0.0)
+
+    monkeypatch.setattr(JobLog, "append_own_entry", append_without_waiting)
+    assert "entry_durability" in run_trial()[0]
+
+
+def test_completion_that_is_reported_before_its_sync(monkeypatch):
+    def poll_as_finished(original, node, now):
+        node.completion.finished_mask |= node.state.plan.is_final << node.index
+        return original(node, now)
+
+    wrap_function(monkeypatch, Node, "poll", poll_as_finished)
     assert "final_durability" in run_trial()[0]
+
+
+def test_restored_disk_that_counts_as_intact(monkeypatch):
+    faults = (
+        TriggeredFault(Kill(workers=(0,)), "round", progress=0.1, seconds=0.8),
+        TriggeredFault(Kill(workers=(2,)), "round", progress=0.7, seconds=4),
+        TriggeredFault(DiskRollback(workers=(1,), backup=0.2), "round", progress=0.7, seconds=0),
+    )
+
+    def list_violated_rules():
+        trial = create_trial(*faults, topology=create_topology([3]))
+        run_to_position(trial.simulator, 8)
+        trial.simulator.save_backup(0.2, 1)
+        return {rule for rule, _ in check_trial(trial).violations}
+
+    assert not list_violated_rules()
+    # The worker with the lost entries refuses the new log, so the job never ends.
+    monkeypatch.setattr("gradmesh.verification.fuzz.trial._MAX_EVENT_COUNT", 6000)
+    monkeypatch.setattr(Recovery, "get_condition", lambda _, first: "new" if first else "intact")
+    assert {"lost_entries", "round_monotonicity"} <= list_violated_rules()
 
 
 def test_sync_that_does_nothing(monkeypatch):
@@ -140,34 +188,42 @@ def test_sync_that_does_nothing(monkeypatch):
 
 
 def test_round_that_is_published_before_its_sync(monkeypatch):
-    newest_round = property(lambda core: core.relay.version.header.progress.round)
-    monkeypatch.setattr(WorkerCore, "reported_round", newest_round)
+    newest_round = property(lambda node: node.state.plan.round)
+    monkeypatch.setattr(Node, "reported_round", newest_round)
     assert "round_durability" in run_trial()[0]
 
 
 def test_round_that_is_published_before_catching_up(monkeypatch):
-    durable_round = property(lambda core: core.committer.durable.round)
-    monkeypatch.setattr(WorkerCore, "reported_round", durable_round)
+    durable_round = property(lambda node: node.job_log.durable_round)
+    monkeypatch.setattr(Node, "reported_round", durable_round)
     disk_loss = TriggeredFault(DiskLoss(workers=(4,)), "round", progress=0.5, seconds=0)
     assert "round_monotonicity" in run_trial(disk_loss)[0]
 
 
 @pytest.mark.parametrize("factor", [0, 2])
 def test_rows_that_are_repeated_or_skipped(monkeypatch, factor):
-    wrap_function(monkeypatch, Version, "get_step_index", lambda get, *a: factor * get(*a))
+    wrap_function(monkeypatch, RoundPlan, "get_cursor", lambda get, *a: factor * get(*a))
     assert "data_position" in run_trial()[0]
 
 
-def test_rollback_that_keeps_the_data_positions(monkeypatch):
+def test_restore_that_keeps_the_data_positions(monkeypatch):
     kill = TriggeredFault(Kill(workers=(4,)), "round", progress=0.3, seconds=0.5)
     assert not run_trial(kill)[0]
-    monkeypatch.setattr(versions, "restore_step_indexes", lambda tally, _: tally)
+
+    def load_with_current_cursors(original, builder, snapshot, model):
+        accounts = model.copy_accounts()
+        accounts["cursor"] = builder._ledger.model.accounts["cursor"]
+        original(builder, snapshot, replace(model, account_bytes=accounts.tobytes()))
+
+    wrap_function(
+        monkeypatch, transitions._TransitionBuilder, "_load_checkpoint", load_with_current_cursors
+    )
     assert "data_position" in run_trial(kill)[0]
 
 
 def test_minority_that_finishes_alone(monkeypatch):
-    for module in (roster, votes):
-        monkeypatch.setattr(module, "is_quorum_of", lambda mask, _: bool(mask))
+    monkeypatch.setattr(roster, "is_quorum_of", lambda mask, _: bool(mask))
+    monkeypatch.setattr(quorums, "_may_contain_quorum", lambda *_: False)
     # The minority must also be able to elect a leader, because its term can end before the job.
     monkeypatch.setattr(roster, "_compute_threshold", lambda _: 1)
     partition = TriggeredFault(Partition(), "round", "leader", 0.8, seconds=5)
@@ -176,10 +232,10 @@ def test_minority_that_finishes_alone(monkeypatch):
 
 
 def test_leader_that_is_never_replaced(monkeypatch):
-    def complain_in_first_term(original, election, *arguments):
+    def request_in_first_term(original, election, *arguments):
         if not election.term:
             original(election, *arguments)
 
-    wrap_function(monkeypatch, Election, "sign_complaint", complain_in_first_term)
+    wrap_function(monkeypatch, Election, "request_view_change", request_in_first_term)
     kill = TriggeredFault(Kill(), "round", "leader", 0.5)
     assert "availability" in run_trial(kill, topology=FLAT)[0]

@@ -1,13 +1,13 @@
-"""A worker's entries state only what its current log has synced."""
+"""A worker's votes and rounds state only what its current log has synced."""
 
 from gradmesh.simulation.faults import DiskCorruption
 from gradmesh.simulation.scenario import Timing
 from gradmesh.verification.history import History, check_history
-from gradmesh.verification.history.events import PushSent, Start, Write
+from gradmesh.verification.history.events import RoundPublished, Start
 from tests.protocol.cluster import create_simulator, find_leader, run_to_position
 
 
-def test_the_first_entry_after_a_corrupt_log_has_no_round_or_nonce():
+def test_a_worker_with_a_corrupt_log_and_a_slow_disk_catches_up_before_it_publishes():
     history, timing = History(), Timing(sync_seconds=0.05)
     simulator = create_simulator(
         "flat",
@@ -24,8 +24,9 @@ def test_the_first_entry_after_a_corrupt_log_has_no_round_or_nonce():
     run_to_position(simulator, 30)
     assert not check_history(history, damaged_disks={index}).violations
     events = history.events[index]
-    start_index = events.index(Start(()), event_count)
-    entries = [event.entries[0] for event in events[start_index:] if isinstance(event, PushSent)]
-    assert (entries[0].round, entries[0].nonce) == (0, 0)
-    synced_round = max(event.round for event in events[:start_index] if isinstance(event, Write))
-    assert next(entry.round for entry in entries if entry.nonce) >= synced_round > 0
+    start_index = next(i for i, e in enumerate(events) if i >= event_count and isinstance(e, Start))
+    earlier, later = (
+        [event.round for event in part if isinstance(event, RoundPublished)]
+        for part in (events[:start_index], events[start_index:])
+    )
+    assert later[0] >= earlier[-1] > 0

@@ -1,29 +1,35 @@
 """A run is `X' = R (X - a Y)`, `Y' = C Y + G' - G`.
 
-`X`, `Y` and `G` are measured from what the workers installed, logged, sent and received. `R` and
+`X`, `Y` and `G` are measured from what the workers applied, logged, sent and received. `R` and
 `C` are built only from who pulled from and pushed to whom. A round is two iterations: the pushes,
 with `R = I` and `a = 0`, then the step, the pulls and the new gradients, with `C = I`. Between
-two rounds, a rollback may replace `X` by the value that it had at an earlier position.
+two rounds, a restore may replace `X` by the value that it had at an earlier position.
+All stripes of a vector take one route, so each has the same `R` and `C`.
 """
 
 import dataclasses
+import math
 from collections import defaultdict
 from itertools import pairwise
 
 import numpy as np
 import pytest
 
-from gradmesh.protocol import WorkerCore
-from gradmesh.protocol.exchange import summing
+from gradmesh.optimizers import Optimizer
+from gradmesh.protocol import Gradient, Node
+from gradmesh.protocol.progress import replica
 from gradmesh.simulation.faults import FaultPlan, Kill, MessageFaults, Slow
+from gradmesh.simulation.scenario import Scenario
 from gradmesh.simulation.simulator import Simulator
-from gradmesh.simulation.weight_test import create_topology, create_weight_test
+from gradmesh.simulation.weight_test import create_topology
 from gradmesh.training.config import TrainingConfig
-from gradmesh.verification.history.conservation import split_entries
-from gradmesh.verification.history.fingerprints import split_share
-from gradmesh.verification.history.formats import decode_message, decode_record
+from gradmesh.training.layout import ParameterLayout, TensorSpec
+from gradmesh.verification.history import formats
+from gradmesh.verification.history.conservation import split_votes
+from gradmesh.verification.history.fingerprints import decode_values
+from gradmesh.verification.history.recorder import decode_votes
 from gradmesh.worker.observer import Observer
-from tests.protocol.cluster import create_settings, get_final_header
+from tests.protocol.cluster import create_settings, get_final_state
 
 WORKER_COUNT = 15
 ROUNDS = 60
@@ -31,54 +37,69 @@ LEARNING_RATE = 0.1
 IDENTITY = np.eye(WORKER_COUNT)
 
 
-def decode_vector(share):
-    if share is None:
-        return np.zeros(WORKER_COUNT)
-    mantissas, units = split_share(share)
-    return (mantissas * units[:, None]).ravel()[:WORKER_COUNT] / 2**36
+def decode_vector(vector):
+    return decode_values(vector, WORKER_COUNT) if vector else np.zeros(WORKER_COUNT)
+
+
+class ExactLearner(Optimizer):
+    """The weight test with plain SGD, in double precision."""
+
+    def __init__(self, index):
+        config = TrainingConfig(optimizer="sgd", learning_rate=LEARNING_RATE, schedule="constant")
+        layout = ParameterLayout([TensorSpec("weights", (WORKER_COUNT,))])
+        super().__init__(layout, config, np.zeros(WORKER_COUNT))
+        self.center = IDENTITY[index]
+
+    def compute_gradient(self, task):
+        return Gradient(self.get_parameters() - self.center, 0.0, task.step_index + task.step_count)
 
 
 class Recording:
     """Everything that the workers of one run applied."""
 
     def __init__(self):
-        self.totals, self.sent, self.received, self.parents, self.root_inputs = {}, {}, {}, {}, {}
+        self.totals, self.sent, self.received, self.headers, self.votes = {}, {}, {}, {}, {}
         self.pull_parents, self.models = defaultdict(dict), defaultdict(dict)
-        self.positions = {}
+        self.entries_by_model = defaultdict(set)
 
-    def create_core(self, *arguments):
-        core = WorkerCore(*arguments)
-        install_version = core.relay.install_version
+    def create_node(self, *arguments):
+        node, learner = Node(*arguments), arguments[4]
 
-        def record_version(version, now):
-            self.models[version.id][core.index] = version.state.model
-            self.positions[version.id] = version.header.progress.position
-            install_version(version, now)
+        def record_model(now):
+            self.entries_by_model[node.state.plan.model_number].add(node.state.entry)
+            if node.replica.started_at == math.inf:
+                self.models[node.replica.entry][node.index] = learner.get_parameters().copy()
+            return Node.poll(node, now)
 
-        core.relay.install_version = record_version
-        return core
+        node.poll = record_model
+        return node
 
-    def list_steps(self, version_id):
-        lineage = []
-        while version_id in self.parents:
-            lineage.insert(0, version_id)
-            version_id = self.parents[version_id]
-        return [(i, self.root_inputs[i].entries) for i in lineage if i in self.root_inputs]
+    def list_steps(self, entry_id):
+        """Return each step's entry and votes, and the step count of the model before it."""
+        lineage, steps, step_counts = [self.headers[entry_id]], [], [0]
+        while header := self.headers.get(lineage[0].parent):
+            lineage.insert(0, header)
+        for header, child in pairwise(lineage):
+            if is_step := child.plan.round > header.plan.round:
+                steps.append((child.parent, self.votes[child.parent], step_counts[-1]))
+            index = child.plan.restored_index
+            step_counts.append(step_counts[-1 if index is None else index] + is_step)
+        return steps
 
-    def measure_gradients(self, entries):
+    def measure_gradients(self, votes):
         """An expired total counts as zero."""
         gradients = np.zeros_like(IDENTITY)
-        for entry in entries:
-            gradients[entry.index] = self.totals[entry.index, entry.total] if entry.total else 0
+        for index, vote in votes:
+            gradients[index] = self.totals[index, vote.total] if vote.total else 0
         return gradients
 
-    def measure_balances(self, entries):
+    def measure_balances(self, votes):
         """Return the totals that each worker holds from its children, less the one that it sent."""
-        balances = np.zeros_like(IDENTITY)
-        for child in split_entries(entries):
+        balances, parent = np.zeros_like(IDENTITY), votes[0][0]
+        for child in split_votes(votes):
             balances += self.measure_balances(child)
-            balances[entries[0].index] += self.received[entries[0].index, child]
-            balances[child[0].index] -= self.sent[child]
+            balances[parent] += self.received[parent, child]
+            balances[child[0][0]] -= self.sent[child]
         return balances
 
 
@@ -87,50 +108,54 @@ class RecordingObserver(Observer):
     recording: Recording
     index: int
 
-    def observe_write(self, record, is_checkpoint):
-        record, recording = decode_record(record), self.recording
-        for encoded in record.totals:
-            if not isinstance(encoded, int):
-                recording.totals[self.index, encoded.total] = decode_vector(encoded.share)
-        if record.version and (header := record.version.header).id not in recording.parents:
-            recording.parents[header.id] = header.parent
-            if record.root_input and record.root_input.parent == header.parent:
-                recording.root_inputs[header.id] = record.root_input
+    def observe_write(self, location, record):
+        record, recording = formats.decode_record(record), self.recording
+        for contribution in record.contributions:
+            recording.totals[self.index, contribution.total] = decode_vector(contribution.vector)
+        for entry_id, header in (entry.signed.decode_header() for entry in record.entries):
+            if entry_id not in recording.headers and header.round_sum:
+                round_input = formats.decode_round_input(record.round_input)
+                recording.votes[entry_id] = decode_votes(round_input.envelopes)
+            recording.headers[entry_id] = header
 
     def observe_send(self, peer, payload):
-        if push := decode_message(payload).push:
-            self.recording.sent[push.entries] = decode_vector(push.share)
+        for message in formats.iterate_messages(payload):
+            if push := getattr(message, "push", None):
+                self.recording.sent[decode_votes(push.envelopes)] = decode_vector(push.vector)
 
     def observe_receive(self, peer, payload):
-        message = decode_message(payload)
-        if push := message.push:
-            self.recording.received[self.index, push.entries] = decode_vector(push.share)
-        if message.version:
-            self.recording.pull_parents[message.version.header.id].setdefault(self.index, peer)
+        recording = self.recording
+        for message in formats.iterate_messages(payload):
+            if push := getattr(message, "push", None):
+                votes = decode_votes(push.envelopes)
+                recording.received[self.index, votes] = decode_vector(push.vector)
+            for entry in getattr(message, "entries", ()):
+                recording.pull_parents[entry.signed.decode_header()[0]].setdefault(self.index, peer)
 
 
 def record_run():
     """Three sites in a chain of one-way links, with message faults, a straggler and a kill."""
     recording = Recording()
-    scenario = create_weight_test(
+    scenario = Scenario(
         create_settings(ROUNDS, share_bits=64, reroute_rounds=7),
-        create_topology([5, 5, 5], {0: [0], 1: [0, 1], 2: [1, 2]}),
-        TrainingConfig(optimizer="sgd", learning_rate=LEARNING_RATE, schedule="constant"),
+        *create_topology([5, 5, 5], {0: [0], 1: [0, 1], 2: [1, 2]}),
+        np.zeros(WORKER_COUNT),
+        ExactLearner,
         faults=FaultPlan(
             messages=MessageFaults(loss_rate=0.02, duplicate_rate=0.01),
             faults=(Slow(workers=(7,)),),
         ),
         create_observer=lambda index: RecordingObserver(recording, index),
-        core_type=recording.create_core,
+        node_type=recording.create_node,
     )
-    simulator = Simulator(dataclasses.replace(scenario, initial_model=np.zeros(WORKER_COUNT)))
+    simulator = Simulator(scenario)
     while simulator.progress < 0.15:
         simulator.step()
     kill = Kill(workers=(simulator.workers[0].get_status().term.leader,))
     simulator.inject_fault(kill)
     simulator.queue.schedule(0.2, lambda: simulator.remove_fault(kill))
     simulator.run_until_finished()
-    return recording, recording.list_steps(get_final_header(simulator).id)
+    return recording, recording.list_steps(get_final_state(simulator).entry)
 
 
 def multiply_hops(neighbors):
@@ -141,13 +166,21 @@ def multiply_hops(neighbors):
     return np.linalg.matrix_power(hop, 2**12)
 
 
-def build_push_matrix(entries, previous_entries):
+def build_push_matrix(votes, previous_votes):
     """A worker that has left the tree settles its totals over the links that it had."""
     neighbors = defaultdict(list)
-    for entry in previous_entries:
-        neighbors[entry.index].append(entry.parent)
-        neighbors[entry.parent].append(entry.index)
-    return multiply_hops(neighbors | {entry.index: [entry.parent] for entry in entries}).T
+    for index, vote in previous_votes:
+        neighbors[index].append(vote.parent)
+        neighbors[vote.parent].append(index)
+    return multiply_hops(neighbors | {index: [vote.parent] for index, vote in votes}).T
+
+
+def build_pull_matrix(parents, root, updated_indexes):
+    """A worker that has only relayed the entry keeps its model."""
+    matrix = multiply_hops({index: [parent] for index, parent in parents.items() if index != root})
+    return np.array(
+        [(matrix if i in updated_indexes else IDENTITY)[i] for i in range(WORKER_COUNT)]
+    )
 
 
 def assert_iteration(state, next_state, pull_matrix, push_matrix, step_size):
@@ -161,43 +194,40 @@ def assert_iteration(state, next_state, pull_matrix, push_matrix, step_size):
 
 
 def assert_push_pull(recording, steps):
-    gradients, previous_entries = recording.measure_gradients(steps[0][1]), ()
+    gradients, previous_votes = recording.measure_gradients(steps[0][1]), ()
     state = np.zeros_like(IDENTITY), gradients, gradients
-    root_models, total_counts = [state[0][0]], [WORKER_COUNT]
-    for (version_id, entries), (_, next_entries) in pairwise([*steps, steps[-1]]):
-        if (position := recording.positions[version_id]) < len(root_models):
-            assert total_counts[position] < WORKER_COUNT, "a rollback discards a complete step"
-            del root_models[position:], total_counts[position:]
+    root_models, total_counts = [state[0][0]], []
+    for (entry_id, votes, step_count), (_, next_votes, _) in pairwise([*steps, steps[-1]]):
+        if step_count < len(total_counts):
+            assert total_counts[step_count] < WORKER_COUNT, "a restore discards a complete step"
+            del root_models[step_count + 1 :], total_counts[step_count:]
             state = np.tile(root_models[-1], (WORKER_COUNT, 1)), *state[1:]
-        (models, _, gradients), balances = state, recording.measure_balances(entries)
+        (models, _, gradients), balances = state, recording.measure_balances(votes)
         pushed = models, gradients + balances, gradients
-        assert_iteration(state, pushed, IDENTITY, build_push_matrix(entries, previous_entries), 0)
-        installed, root = recording.models[version_id], entries[0].index
-        models = np.array([installed.get(index, model) for index, model in enumerate(models)])
-        gradients, previous_entries = recording.measure_gradients(next_entries), entries
+        assert_iteration(state, pushed, IDENTITY, build_push_matrix(votes, previous_votes), 0)
+        applied, root = recording.models[entry_id], votes[0][0]
+        models = np.array([applied.get(index, model) for index, model in enumerate(models)])
+        gradients, previous_votes = recording.measure_gradients(next_votes), votes
         state = models, gradients + balances, gradients
-        pulls = {i: [recording.pull_parents[version_id][i]] for i in installed if i != root}
-        step_size = LEARNING_RATE / sum(entry.total is not None for entry in entries)
-        assert_iteration(pushed, state, multiply_hops(pulls), IDENTITY, step_size)
-        root_models.append(models[root])
-        total_counts.append(sum(entry.total is not None for entry in entries))
+        total_counts.append(sum(vote.total is not None for _, vote in votes))
+        pull_matrix = build_pull_matrix(recording.pull_parents[entry_id], root, applied)
+        assert_iteration(pushed, state, pull_matrix, IDENTITY, LEARNING_RATE / total_counts[-1])
+        root_models.append(models[min(applied)])
 
 
 def test_run_is_push_pull_gradient_tracking():
     recording, steps = record_run()
     assert_push_pull(recording, steps)
-    assert len(steps) >= ROUNDS and len({entries[0].index for _, entries in steps}) == 5
-    assert any(len(entries) < WORKER_COUNT for _, entries in steps)
-    models = defaultdict(list, {0: [np.zeros(WORKER_COUNT)]})
-    for version_id, installed in recording.models.items():
-        models[version_id.number] += installed.values()
+    assert len(steps) >= ROUNDS and len({votes[0][0] for _, votes, _ in steps}) == 5
+    assert any(len(votes) < WORKER_COUNT for _, votes, _ in steps)
     for (index, total), gradient in recording.totals.items():
-        errors = np.abs(models[total.version_number] - IDENTITY[index] - gradient)
-        assert errors.max(axis=1).min() < 1e-10
+        entry_ids = recording.entries_by_model[total.model_number]
+        models = [model for entry_id in entry_ids for model in recording.models[entry_id].values()]
+        assert np.abs(models - IDENTITY[index] - gradient).max(axis=1).min() < 1e-10
 
 
 def test_step_from_another_vector_is_not_push_pull(monkeypatch):
-    convert_balance = summing.convert_balance
-    monkeypatch.setattr(summing, "convert_balance", lambda *a: 1.0001 * convert_balance(*a))
+    decode_mean = replica.decode_mean
+    monkeypatch.setattr(replica, "decode_mean", lambda *arguments: 1.0001 * decode_mean(*arguments))
     with pytest.raises(AssertionError, match="models"):
         assert_push_pull(*record_run())

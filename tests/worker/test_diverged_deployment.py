@@ -1,9 +1,5 @@
 """A divergence ends a deployed job on every worker."""
 
-import subprocess
-
-import pytest
-
 from tests.provisioning.test_deployment import start_worker, wait_for_members
 from tests.worker.jobs import provision_weight_job
 
@@ -18,9 +14,6 @@ def test_a_worker_without_a_quorum_exits_with_the_diverged_ones(workspace):
     assert "diverged at workers [0, 1]" in workspace.finish(workers[2], exit_code=4)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=subprocess.TimeoutExpired, reason="a bare quorum cannot start a job"
-)
 def test_the_others_exit_or_finish_after_a_divergence_in_the_first_round(workspace):
     provision_weight_job(workspace, 3, rounds=20)
     workspace.write_file("diverge-0", "")

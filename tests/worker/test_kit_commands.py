@@ -44,8 +44,8 @@ def test_a_lost_quorum_is_explained_and_removals_with_a_waiver_restore_it(worksp
     workspace.finish(watcher)
     assert workspace.run_json("audit", "kits", exit_code=3)["missing_workers"] == [0, 1]
 
-    workspace.run("members", "remove", "kits", 0)
-    workspace.run("members", "revoke", "kits", 1)
+    workspace.run("members", "remove", "kits", 0, exit_code=1)
+    workspace.run("members", "revoke", "kits", 1, exit_code=1)
     wait_for_status(workspace, lambda status: status.term.required_workers == (0, 1))
     workspace.run("members", "waive", "kits", 0, 1)
     np.testing.assert_allclose(read_final_weights(workspace, workers), [0, 0, 0.5, 0.5], atol=0.01)

@@ -9,9 +9,11 @@ import pytest
 
 from gradmesh.audit.replay import audit_durable_states
 from gradmesh.client.states import read_durable_state
+from gradmesh.provisioning.kit import read_membership
 from gradmesh.provisioning.provision import provision_job
 from gradmesh.provisioning.topology import parse_address
-from gradmesh.storage.segments import FILE_NAMES
+from gradmesh.storage.disk import DirectoryReader
+from gradmesh.storage.segments import scan_log
 from tests.workspace import ENDLESS_ROUNDS, HOLD_SECONDS, TRAIN, wait_until
 
 # A share has two bytes for each parameter.
@@ -88,8 +90,8 @@ def test_a_push_of_40_million_parameters_is_applied_once_after_a_cut(workspace):
         shutil.rmtree(workspace.path / "state", ignore_errors=True)
 
     assert proxy.cut_count == 1
-    assert states[0].version.get_step_index(1) > 0
-    audit = audit_durable_states(states, [0, 1])
+    assert states[0].head.plan.get_cursor(1) > 0
+    audit = audit_durable_states(states, read_membership(workspace.path / "kits", ()))
     assert (audit.passed, audit.relative_error) == (True, 0)
 
 
@@ -106,7 +108,7 @@ def test_a_sparse_model_has_a_short_log_that_resumes_and_exports(workspace):
 
     assert workspace.read_weights()[:3] == pytest.approx([0.5, 0.5, 0], abs=0.01)
     assert workspace.run_json("audit", "run")["relative_error"] == 0
-    # One unpacked model has this size.
-    assert (
-        sum((workspace.path / "run/workers/0" / name).stat().st_size for name in FILE_NAMES) < 2**22
-    )
+    # One unpacked sum has 2 MiB.
+    segments = scan_log(DirectoryReader(workspace.path / "run/workers/0")).segments
+    byte_count = sum(segment.end_offset for segment in segments)
+    assert byte_count < 2**17 * sum(len(segment.records) for segment in segments)

@@ -4,13 +4,14 @@ import json
 import signal
 
 import numpy as np
+import pytest
 
 import gradmesh
 from tests.provisioning.test_deployment import start_worker
 from tests.worker.jobs import wait_for_status
+from tests.workspace import TRAIN
 
-# A job of up to four workers starts only with all of them.
-WORKER_COUNT, LATE_INDEX, START_ROUND = 6, 1, 1800
+LATE_INDEX, START_ROUND = 1, 1800
 LABELS = np.array([[key == 0 and row < 40 for row in range(50)] for key in range(10)])
 
 
@@ -31,19 +32,17 @@ def provision_merchant_job(workspace, worker_count):
     gradmesh.provision_job(job_path, workspace.path / "kits")
 
 
-def assert_equal_scores(workspace, worker_count):
-    model_name = f"state/{LATE_INDEX}/model.safetensors"
-    assert json.loads(workspace.read_metadata(model_name)["missing_workers"]) == []
+def compute_fraud_scores(workspace, model_name):
     workspace.run("predict", model_name, "shards", "--output", "scores.csv")
     scores = np.loadtxt(workspace.path / "scores.csv", skiprows=1)
-    fraud_scores = scores.reshape(worker_count, *LABELS.shape)[:, 0].mean(axis=1)
-    np.testing.assert_allclose(fraud_scores, fraud_scores[0], rtol=0.02)
+    return scores.reshape(-1, *LABELS.shape)[:, 0].mean(axis=1)
 
 
-def test_a_worker_that_starts_near_the_end_has_the_scores_of_the_others(workspace):
-    provision_merchant_job(workspace, WORKER_COUNT)
-    workers = [start_worker(workspace, i) for i in range(WORKER_COUNT) if i != LATE_INDEX]
-    wait_for_status(workspace, lambda status: status.workers[0].round >= START_ROUND)
+@pytest.mark.parametrize("worker_count", [4, 6])
+def test_a_worker_that_starts_near_the_end_has_the_fault_free_scores(workspace, worker_count):
+    provision_merchant_job(workspace, worker_count)
+    workers = [start_worker(workspace, i) for i in range(worker_count) if i != LATE_INDEX]
+    wait_for_status(workspace, lambda status: (status.workers[0].round or 0) >= START_ROUND)
 
     # The remaining rounds can take less time than the start of a process.
     for worker in workers:
@@ -55,18 +54,9 @@ def test_a_worker_that_starts_near_the_end_has_the_scores_of_the_others(workspac
 
     for worker in (*workers, late_worker):
         workspace.finish(worker)
-    assert_equal_scores(workspace, WORKER_COUNT)
-
-
-def test_a_job_of_four_waits_for_a_late_worker_and_gives_it_the_scores_of_the_others(workspace):
-    provision_merchant_job(workspace, 4)
-    workers = [start_worker(workspace, i) for i in range(4) if i != LATE_INDEX]
-    # That `wait_reason` follows `network.start_timeout_seconds`.
-    status = wait_for_status(workspace, lambda status: status.term.wait_reason == "recovery")
-    assert status.term.required_workers == (LATE_INDEX,)
-    assert not any(worker.round for worker in status.workers)
-
-    for worker in (*workers, start_worker(workspace, LATE_INDEX)):
-        workspace.finish(worker)
-
-    assert_equal_scores(workspace, 4)
+    model_name = f"state/{LATE_INDEX}/model.safetensors"
+    assert json.loads(workspace.read_metadata(model_name)["missing_workers"]) == []
+    # The workers validate on different rows, so their scores differ without a fault too.
+    workspace.run(*TRAIN)
+    expected = compute_fraud_scores(workspace, "run/model.safetensors")
+    np.testing.assert_allclose(compute_fraud_scores(workspace, model_name), expected, rtol=0.02)

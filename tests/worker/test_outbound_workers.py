@@ -60,7 +60,7 @@ def test_a_change_reaches_workers_that_have_already_read_their_kits(workspace):
     job_path = workspace.create_weight_job([2], rounds=20)
     train_job(job_path, workspace.path / "run", create_observer=amend_run)
 
-    assert len(read_durable_state(Path("run/workers/0")).amendments) == 1
+    assert len(read_durable_state(Path("run/workers/0")).hard_state.amendments) == 1
 
 
 def test_a_removed_worker_that_can_dial_nobody_gives_its_rounds(workspace):
@@ -75,11 +75,13 @@ def test_a_removed_worker_that_can_dial_nobody_gives_its_rounds(workspace):
     Path("operator").symlink_to("kits")
     workers = resume_job(workspace, range(4))
     stop_workers(workspace, workers[::3])
-    gradmesh.waive_workers("kits", [3])
-    gradmesh.remove_member("kits", 0)
+    workspace.run("members", "waive", "kits", 3, exit_code=1)
+    workspace.run("members", "remove", "kits", 0, exit_code=1)
     status = wait_for_status(workspace, lambda status: status.term.required_workers == (0,))
 
     workspace.finish(start_worker(workspace, 0))
 
-    wait_for_status(workspace, lambda later: later.workers[1].round > status.workers[1].round + 5)
+    wait_for_status(
+        workspace, lambda later: (later.workers[1].round or 0) > status.workers[1].round + 5
+    )
     stop_workers(workspace, workers[1:3])

@@ -11,7 +11,8 @@ import pytest
 import gradmesh
 from gradmesh.client.states import read_durable_state, read_progress
 from gradmesh.protocol import NetworkConfig
-from gradmesh.provisioning.kit import read_amendments
+from gradmesh.provisioning.kit import FIRST_START_FILE_NAME, read_amendments, read_manifest
+from gradmesh.storage.counter import delete_counter
 from tests.provisioning.test_deployment import start_worker
 from tests.worker.jobs import provision_weight_job, wait_for_status
 from tests.workspace import ENDLESS_ROUNDS, TIMEOUT_SECONDS, wait_until
@@ -31,9 +32,11 @@ def resume_job(workspace, indexes):
 
 
 def wait_for_progress(workspace):
-    first_round = max(w.round for w in wait_for_status(workspace, bool, "operator").workers)
+    first_round = max(w.round or 0 for w in wait_for_status(workspace, bool, "operator").workers)
     wait_for_status(
-        workspace, lambda status: all(w.round > first_round + 2 for w in status.workers), "operator"
+        workspace,
+        lambda status: all((w.round or 0) > first_round + 2 for w in status.workers),
+        "operator",
     )
 
 
@@ -45,6 +48,13 @@ def stop_workers(workspace, workers):
         assert "Traceback" not in worker.communicate(timeout=TIMEOUT_SECONDS)[1]
 
 
+def reset_machines(worker_count):
+    shutil.rmtree("state")
+    for index in range(worker_count):
+        Path(f"kits/worker-{index}", FIRST_START_FILE_NAME).touch()
+        delete_counter(read_manifest(Path("kits")).job_id, index)
+
+
 def test_a_revocation_survives_the_loss_of_all_logs_or_else_commands_fail(workspace):
     workers = start_job(workspace, 3)
     gradmesh.remove_member("operator", 2, "revoke")
@@ -52,16 +62,14 @@ def test_a_revocation_survives_the_loss_of_all_logs_or_else_commands_fail(worksp
     gradmesh.deliver_amendments("operator")
     wait_for_progress(workspace)
     stop_workers(workspace, workers)
-    shutil.rmtree("state")
-    for index in (0, 1):
-        Path(f"kits/worker-{index}/has-trained").unlink()
+    reset_machines(3)
     assert read_amendments(Path("operator/worker-0")) == read_amendments(Path("operator"))
 
     workers = resume_job(workspace, range(2))
 
     assert not gradmesh.check_kit("kits/worker-2").answers
     stop_workers(workspace, workers)
-    shutil.rmtree("state")
+    reset_machines(3)
     for path in Path("kits").rglob("amendments.jsonl"):
         path.unlink()
     workers = resume_job(workspace, range(3))
@@ -97,7 +105,6 @@ def test_a_restored_kit_continues_the_logged_amendments_or_names_its_conflict(wo
     stop_workers(workspace, workers)
 
 
-@pytest.mark.xfail(strict=True, reason="neither the kit nor the worker has the first amendment")
 def test_a_stale_worker_confirms_no_change_of_a_restored_kit(workspace):
     stop_workers(workspace, start_job(workspace, 2))
     exit_codes = []
@@ -111,12 +118,25 @@ def test_a_stale_worker_confirms_no_change_of_a_restored_kit(workspace):
     assert exit_codes == [0, 1]
 
 
+def test_a_change_is_pending_until_a_quorum_has_logged_it(workspace):
+    workers = start_job(workspace, 3)
+    stop_workers(workspace, workers[:2])
+
+    assert "is pending" in workspace.run("members", "allow", "operator", 0, 2, exit_code=1)
+
+    assert gradmesh.get_job_status("operator").has_pending_change
+    workers[:2] = resume_job(workspace, [0, 1])
+    assert "a quorum has logged" in workspace.run("members", "deliver", "operator")
+    assert not gradmesh.get_job_status("operator").has_pending_change
+    stop_workers(workspace, workers)
+
+
 def test_a_conflict_between_two_workers_has_a_remedy(workspace):
     stop_workers(workspace, start_job(workspace, 2))
     for index in (0, 1):
         worker = start_worker(workspace, index)
         wait_for_status(workspace, bool, "operator")
-        gradmesh.allow_member("operator", index, 2)
+        workspace.run("members", "allow", "operator", index, 2, exit_code=index)
         stop_workers(workspace, [worker])
         Path("operator/amendments.jsonl").unlink()
     workers = [start_worker(workspace, index) for index in (0, 1)]
@@ -214,7 +234,7 @@ def test_a_removal_after_the_end_is_not_confirmed(workspace):
     with pytest.raises(gradmesh.GradmeshError, match=r"finished before workers \[2\]"):
         gradmesh.deliver_amendments("kits")
     gradmesh.remove_member("kits", 2, "revoke")
-    assert gradmesh.audit_job("kits", 0).missing_workers == (2,)
+    assert gradmesh.audit_job("kits", 0).removed_workers == {2: 20}
     stop_workers(workspace, [worker])
 
 
@@ -268,7 +288,7 @@ def test_only_a_waiver_that_is_in_force_permits_a_removal(workspace):
     with pytest.raises(gradmesh.InputError, match="cannot remove worker 0"):
         gradmesh.remove_member("kits", 0)
 
-    gradmesh.waive_workers("kits", [0])
+    assert "is pending" in workspace.run("members", "waive", "kits", 0, exit_code=1)
     gradmesh.remove_member("kits", 0)
 
     stop_workers(workspace, [worker])
@@ -290,8 +310,8 @@ def test_a_kit_with_a_conflicting_amendment_stops_the_workers(workspace):
 def test_an_address_change_beside_a_stale_worker_loses_no_round(workspace):
     workers = start_job(workspace, 3, rounds=2000)
     workers[0].kill()
-    stale_round = max(worker.round for worker in wait_for_status(workspace, bool).workers)
-    wait_for_status(workspace, lambda status: status.workers[1].round > stale_round + 50)
+    stale_round = max(worker.round or 0 for worker in wait_for_status(workspace, bool).workers)
+    wait_for_status(workspace, lambda status: (status.workers[1].round or 0) > stale_round + 50)
     stop_workers(workspace, workers)
     expected = read_progress(Path("state/1"))
     workspace.run("members", "remove", "kits", 2, exit_code=1)
@@ -303,14 +323,10 @@ def test_an_address_change_beside_a_stale_worker_loses_no_round(workspace):
     time.sleep(1.5 * NetworkConfig().start_timeout_seconds)
     assert read_progress(Path("state/0")).position < stale_round + 10
     workers.append(start_worker(workspace, 1))
-    wait_for_status(workspace, lambda status: status.term.required_workers == (2,))
-    gradmesh.waive_workers("kits", [2])
 
     wait_for_status(workspace, lambda status: all(w.state == "training" for w in status.workers))
     for index in (0, 1, 3):
-        progress = read_durable_state(Path(f"state/{index}")).version.header.progress
-        # The addition causes a rollback, which adds the resumed position to `repeated_rounds`.
-        assert (progress.repeated_rounds or progress.position) >= expected.round
+        assert read_durable_state(Path(f"state/{index}")).head.plan.position >= expected.round
     assert gradmesh.export_model("state/1", "export.safetensors").round >= expected.round
     workspace.set_step_seconds(0)
     for worker in workers:

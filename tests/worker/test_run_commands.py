@@ -18,7 +18,9 @@ def test_a_run_is_auditable_while_running_stopped_and_killed(workspace):
     workspace.set_step_seconds(10 * HOLD_SECONDS)
     launcher = workspace.start(*TRAIN)
     workspace.wait_for_round(5)
-    assert re.search(r"pid +weight\n(?s:.*)term 0\.\d+, led by", workspace.run("status", "run"))
+    assert re.search(
+        r"pid +weight +debt\n(?s:.*)term 0\.\d+, led by", workspace.run("status", "run")
+    )
     online = gradmesh.audit_job("run", 120)
     assert (online.mode, online.passed, list(online.applied_weights)) == ("online", True, [0, 1, 2])
     assert not gradmesh.export_model("run", "current.safetensors").is_finished

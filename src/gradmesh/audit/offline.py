@@ -16,9 +16,13 @@ class AuditReport(Struct, frozen=True):
         underweighted_workers: Those whose applied weight is outside the tolerance. Only in the
             final model, where it can no longer recover, do absent ones count as missing too.
         clipped_workers: Those that clipping has underweighted. They do not affect the verdict.
+        removed_workers: The last round of each former member whose effect remains in the model.
         altered_sums: The workers whose latest sum to the leader differs from the logs of the
-            workers in it. They make the audit incomplete, and more than the tolerated attackers
-            fail it.
+            workers in it, or have failed a check by their content or three checks. They make the
+            audit incomplete.
+        failed_checks: For each aggregator that has failed a check, the workers that have signed
+            that. An honest one fails a check if it ends before it has answered.
+        has_unverified_weights: Whether an earlier release may have hidden an absence.
     """
 
     passed: bool
@@ -31,3 +35,6 @@ class AuditReport(Struct, frozen=True):
     underweighted_workers: tuple[int, ...] = ()
     clipped_workers: tuple[int, ...] = ()
     altered_sums: tuple[int, ...] = ()
+    removed_workers: dict[int, int] = {}
+    failed_checks: dict[int, list[int]] = {}
+    has_unverified_weights: bool = False

@@ -1,5 +1,7 @@
 """The commands that change the membership of a job."""
 
+import shlex
+from contextlib import suppress
 from datetime import timedelta
 from pathlib import Path
 from typing import Annotated
@@ -7,18 +9,18 @@ from typing import Annotated
 import typer
 from typer import Argument, Option
 
+from gradmesh.cli.parameters import KitsPath
+from gradmesh.errors import GradmeshError
+
 app = typer.Typer(no_args_is_help=True, help="Change the members of a job, also in mid-run.")
 
-_KitsPath = Annotated[
-    Path, Argument(metavar="KITS", help="The output directory of `provision` or `train`.")
-]
 _Index = Annotated[int, Argument(min=0, help="The worker's index.")]
 _DataPath = Annotated[Path | None, Option("--data", help="Its shard. A run needs it.")]
 
 
 @app.command("add")
 def run_add_command(
-    path: _KitsPath,
+    path: KitsPath,
     site: Annotated[str | None, Option(help="Required if the job has several sites.")] = None,
     address: Annotated[
         str | None, Option(help="HOST:PORT. Without it, a deployed worker is outbound-only.")
@@ -40,7 +42,7 @@ def run_add_command(
 
 @app.command("update")
 def run_update_command(
-    path: _KitsPath,
+    path: KitsPath,
     index: _Index,
     data_path: _DataPath = None,
     statistics_path: Annotated[
@@ -55,7 +57,7 @@ def run_update_command(
 
 
 @app.command("remove")
-def run_remove_command(path: _KitsPath, index: _Index) -> None:
+def run_remove_command(path: KitsPath, index: _Index) -> None:
     """Remove a worker from the objective. It exits once the others have continued."""
     from gradmesh.client.members import remove_member
 
@@ -64,17 +66,29 @@ def run_remove_command(path: _KitsPath, index: _Index) -> None:
 
 
 @app.command("revoke")
-def run_revoke_command(path: _KitsPath, index: _Index) -> None:
+def run_revoke_command(path: KitsPath, index: _Index) -> None:
     """Remove a worker and refuse its certificate."""
+    from gradmesh.client.checkpoints import find_checkpoint_without
     from gradmesh.client.members import remove_member
 
+    # Checkpoint 0 is always retained, and a revocation must not depend on an answer.
+    round_number: int | None = 0
+    with suppress(GradmeshError):
+        checkpoint = find_checkpoint_without(path, index)
+        round_number = checkpoint.round if checkpoint else None
     remove_member(path, index, "revoke")
+    if round_number is not None:
+        command = shlex.join(["gradmesh", "restore", str(path), "--round", str(round_number)])
+        print(
+            f"the training of worker {index} remains in the model. To erase it before the job "
+            f"ends, with all training since: {command}"
+        )
     run_deliver_command(path)
 
 
 @app.command("waive")
 def run_waive_command(
-    path: _KitsPath,
+    path: KitsPath,
     indexes: Annotated[list[int], Argument(min=0, help="The workers that the job waits for.")],
 ) -> None:
     """Let a waiting job continue. Rounds or a final model that only these workers have are lost."""
@@ -87,7 +101,7 @@ def run_waive_command(
 
 @app.command("allow")
 def run_allow_command(
-    path: _KitsPath,
+    path: KitsPath,
     index: _Index,
     factor: Annotated[float, Argument(help="Multiplies the worker's influence limits.")],
 ) -> None:
@@ -100,7 +114,7 @@ def run_allow_command(
 
 @app.command("renew")
 def run_renew_command(
-    path: _KitsPath,
+    path: KitsPath,
     day_count: Annotated[int, Option("--days", min=1, max=3650, help="The lifetime.")] = 730,
 ) -> None:
     """Issue a new certificate for each member's key. Running workers load it by themselves."""
@@ -112,11 +126,11 @@ def run_renew_command(
 
 
 @app.command("deliver")
-def run_deliver_command(path: _KitsPath) -> None:
-    """Send the signed changes again, if no worker confirmed them."""
+def run_deliver_command(path: KitsPath) -> None:
+    """Send the signed changes again, and wait until a quorum has logged them."""
     from gradmesh.client.members import deliver_amendments
 
     if indexes := deliver_amendments(path):
-        print(f"workers {indexes} have logged the membership, and pass it on to the others")
+        print(f"a quorum has logged the change, as workers {indexes} confirm")
     else:
-        print("the membership is stored in the run, and workers read it when they start")
+        print("the change is stored in the run, and workers read it when they start")

@@ -88,6 +88,8 @@ def describe_job(status: "JobStatus") -> str:
     term = f"; term {status.term.name}, led by worker {status.term.leader}" if status.term else ""
     position = status.repeat_position
     repeat = "" if position is None else f"; repeating rounds, at position {position}"
+    if status.expected_last_round not in (None, status.total_rounds):
+        repeat += f"; expected last round {status.expected_last_round}"
     return f"job {status.job_id}: {status.total_rounds} rounds{repeat}{term}{audit}"
 
 
@@ -98,7 +100,9 @@ def format_weight(weight: float | None) -> str | None:
 def print_status(status: "JobStatus") -> None:
     from gradmesh.protocol import LIMITED_WEIGHT
 
-    rows: list[list[object]] = [["worker", "site", "state", "round", "loss", "pid", "weight"]]
+    rows: list[list[object]] = [
+        ["worker", "site", "state", "round", "loss", "pid", "weight", "debt"]
+    ]
     rows += (
         [
             w.index,
@@ -108,6 +112,7 @@ def print_status(status: "JobStatus") -> None:
             format_number(w.loss),
             w.pid,
             format_weight(w.applied_weight),
+            format_weight(w.debt or None),
         ]
         for w in status.workers
     )
@@ -143,17 +148,25 @@ def print_underweighted(weights: Mapping[int, float | None], indent: str = "") -
 
 
 def print_audit(report: "AuditReport") -> None:
+    from gradmesh.worker.events import UNVERIFIED_WEIGHTS_MESSAGE, describe_removed_workers
+
     error = "unknown" if report.relative_error is None else f"{report.relative_error:.3g}"
     print(f"audit: {report.verdict}; relative error {error}")
     if weights := report.applied_weights.values():
         print(f"  applied weights: {min(weights):.3f} to {max(weights):.3f} of the objective's")
+    if report.has_unverified_weights:
+        print(f"  {UNVERIFIED_WEIGHTS_MESSAGE}")
     print_underweighted(report.applied_weights, indent="  ")
     for index in report.altered_sums:
         print(f"  altered: the sum of worker {index} differs from the logs of the workers in it")
+    for index, signers in report.failed_checks.items():
+        print(f"  failed check: worker {index} did not prove its sum to workers {signers}")
     if report.clipped_workers:
         print(f"  clipped: workers {list(report.clipped_workers)}")
     if report.missing_workers:
         print(f"  absent or with a wrong weight: workers {list(report.missing_workers)}")
+    for description in describe_removed_workers(report.removed_workers):
+        print(f"  {description}")
     for finding in report.findings:
         print(f"  worker {finding.worker} lost synced commits: {finding.message}")
     if report.findings:

@@ -13,3 +13,6 @@ StatisticsDirectory = Annotated[
     Path | None,
     Option("--statistics", help="A directory of `statistics` files to use instead of the shards."),
 ]
+KitsPath = Annotated[
+    Path, Argument(metavar="KITS", help="The output directory of `provision` or `train`.")
+]

@@ -84,9 +84,10 @@ def _refresh_status(path: Path, *, is_json: bool) -> bool:
 
 def _summarize_site(workers: list[WorkerSummary]) -> list[object]:
     losses = [worker.loss for worker in workers if worker.loss is not None]
+    rounds = [worker.round for worker in workers if worker.round is not None]
     states = Counter(_describe_state(worker).partition(" ")[0] for worker in workers)
     return [
-        statistics.median_low(worker.round for worker in workers),
+        statistics.median_low(rounds) if rounds else None,
         output.format_number(statistics.median(losses) if losses else None),
         ", ".join(f"{count} {state}" for state, count in states.most_common()),
     ]

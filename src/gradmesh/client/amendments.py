@@ -28,7 +28,7 @@ def fetch_amendments(cluster: Cluster) -> tuple[bytes, ...]:
     if cluster.run is not None and not answers:
         for index in cluster.membership.members:
             if state := read_durable_state(cluster.run.get_state_directory(index)):
-                logged[index] = state.amendments
+                logged[index] = state.hard_state.amendments
     membership = replace(cluster.kit, signed_amendments=()).create_membership()
     for index, signed_amendments in sorted(logged.items()):
         try:

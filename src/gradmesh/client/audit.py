@@ -1,6 +1,7 @@
 """`gradmesh audit`: the workers' online verdict, or the offline audit of a stopped run."""
 
 import time
+from collections import Counter
 from collections.abc import Sequence
 from pathlib import Path
 from typing import Literal
@@ -21,13 +22,12 @@ from gradmesh.client.status import select_corroborated, select_view
 from gradmesh.protocol import (
     AuditVerdict,
     Finding,
+    WeightSummary,
     WorkerStatus,
     count_attackers,
-    has_valid_signature,
 )
 from gradmesh.storage.lock import is_directory_locked
 from gradmesh.worker.query_handler import Answer, Query
-from gradmesh.worker.signer import CertificateSigner
 
 DEFAULT_WAIT_SECONDS = 10.0
 _POLL_SECONDS = 0.2
@@ -61,7 +61,7 @@ def audit_job(path: Path, wait_seconds: float = DEFAULT_WAIT_SECONDS) -> JobAudi
         outdated = list_outdated_workers(cluster, answers)
         if not (is_waiting or outdated) or time.monotonic() >= deadline:
             # Any one worker may have a finding, another final model or too few amendments.
-            answers = _add_all_answers(cluster, answers, Query(attachment="findings"))
+            answers = _add_all_answers(cluster, answers, Query(attachment="none"))
             findings = _collect_findings(cluster, answers)
             report = convert_verdict(verdict, _find_dead_workers(cluster), findings)
             if violations := _list_disagreements(cluster, answers):
@@ -93,7 +93,7 @@ def _audit_disks(cluster: Cluster, run: RunDirectory) -> AuditReport | None:
     findings = read_findings(run, membership.members)
     if not is_stopped() or (start_counts != run.process_table.rows["start_count"]).any():
         return None
-    return audit_durable_states(states, membership.members, findings)
+    return audit_durable_states(states, membership, findings)
 
 
 def _collect_answers(cluster: Cluster) -> list[Answer]:
@@ -146,13 +146,11 @@ def _select_audited_view(cluster: Cluster, answers: Sequence[Answer]) -> WorkerS
 
 
 def _collect_findings(cluster: Cluster, answers: Sequence[Answer]) -> tuple[Finding, ...]:
-    """A finding counts only from the worker that it names, or with its signature."""
+    """A finding counts from the worker that it names, or from more workers than can be liars."""
     findings = {f for a in answers for f in a.status.findings if f.worker == a.status.index}
-    if relayed := {signed for answer in answers for signed in answer.neighbor_findings}:
-        kit = cluster.kit
-        signer = CertificateSigner(kit.manifest.job_id, kit.credentials, cluster.membership)
-        valid = (signed for signed in relayed if has_valid_signature(signer, signed.worker, signed))
-        findings.update(Finding(signed.worker, "lost_commits", signed.message) for signed in valid)
+    counts = Counter(finding for answer in answers for finding in set(answer.status.findings))
+    liar_count = count_attackers(len(cluster.membership.members))
+    findings.update(finding for finding, count in counts.items() if count > liar_count)
     return tuple(sorted(findings, key=astuple))
 
 
@@ -200,11 +198,12 @@ def convert_verdict(
 
 
 def add_applied_weights(report: JobAudit, view: WorkerStatus | None) -> JobAudit:
-    weights, _, clipped = get_weight_summary(view) if view else ({}, (), {})
-    underweighted = list_underweighted_workers(weights)
+    summary = get_weight_summary(view) if view else WeightSummary({})
     return replace(
         report,
-        applied_weights=weights,
-        underweighted_workers=underweighted,
-        clipped_workers=tuple(clipped),
+        applied_weights=summary.applied_weights,
+        underweighted_workers=list_underweighted_workers(summary.applied_weights),
+        clipped_workers=tuple(summary.clipped_workers),
+        removed_workers=dict(summary.removed_workers),
+        has_unverified_weights=summary.has_unverified_weights,
     )

@@ -1,6 +1,6 @@
 """Sentences that the command line and the report share."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from itertools import groupby
 from typing import TYPE_CHECKING
 
@@ -42,11 +42,7 @@ def describe_wait(status: "JobStatus") -> str:
     if status.term is None:
         return ""
     if status.term.slow_workers and status.term.wait_reason in (None, "stragglers"):
-        return (
-            f"slowed by workers {format_indexes(status.term.slow_workers)}: rounds wait for them "
-            "for over half of the time. Check their links, their processors, and the disks of "
-            "their state directories and shards."
-        )
+        return _describe_slow_workers(status.term.slow_workers, status.term.lagging_workers)
     if status.term.wait_reason is None:
         return ""
     absent = [w.index for w in status.workers if w.state in ("unreachable", "stopped")]
@@ -58,10 +54,28 @@ def describe_wait(status: "JobStatus") -> str:
     )
 
 
+def _describe_slow_workers(slow: Sequence[int], lagging: Sequence[int]) -> str:
+    sentences = []
+    if late := set(slow).difference(lagging):
+        sentences.append(
+            f"slowed by workers {format_indexes(late)}: their gradients arrive late, so rounds "
+            "wait for them or lack them. Check their links, their processors, and the disks of "
+            "their state directories and shards."
+        )
+    if lagging:
+        sentences.append(
+            f"lagging workers {format_indexes(lagging)}: they are catching up, or their gradient "
+            "or disk hangs, so rounds lack them. Their event logs have the details."
+        )
+    return "\n".join(sentences)
+
+
 def list_membership_warnings(status: "JobStatus") -> list[str]:
     warnings = []
     if status.outdated_workers:
         warnings.append(describe_outdated_workers(status.outdated_workers))
+    if status.has_pending_change:
+        warnings.append("a change of this kit is pending: no quorum has logged it yet")
     if status.has_lost_defense:
         warnings.append(describe_lost_defense(len(status.workers)))
     return warnings

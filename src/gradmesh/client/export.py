@@ -1,29 +1,36 @@
 """Writes a worker's durable model as a model file, also while the worker runs."""
 
 import logging
-from functools import partial
 from pathlib import Path
-
-from msgspec.structs import replace
 
 from gradmesh.client.run_directory import RunDirectory
 from gradmesh.client.states import (
     is_state_directory,
-    read_durable_state,
-    read_furthest_state,
     read_newest_state,
+    read_state_directory,
 )
+from gradmesh.data.batch import Batch
 from gradmesh.errors import GradmeshError, InputError
-from gradmesh.optimizers.schedule import compute_schedule_factor
-from gradmesh.protocol import add_prior_rates, restore_best_version
+from gradmesh.protocol import Store, StoredState, replay_log
 from gradmesh.provisioning.factory_path import allow_factory_import
 from gradmesh.provisioning.kit import load_kit, read_manifest, read_membership
 from gradmesh.storage.segments import CorruptLogError
-from gradmesh.worker.furthest_state import FURTHEST_DIRECTORY_NAME, get_position
+from gradmesh.worker.job_worker import create_checked_trainer, create_worker_learner
 from gradmesh.worker.model_output import save_trained_model
-from gradmesh.worker.publication import TrainedModel, describe_version
+from gradmesh.worker.publication import (
+    TrainedModel,
+    describe_model,
+    read_final_model,
+)
 
 _logger = logging.getLogger(__name__)
+
+
+class _NoRows:
+    """The `BatchSource` of a learner that only replays a log."""
+
+    def read_batch(self, step_index: int) -> Batch:
+        raise GradmeshError(f"an export has no shard, but its learner read minibatch {step_index}")
 
 
 def export_model(path: Path, output_path: Path, worker_index: int | None = None) -> TrainedModel:
@@ -31,8 +38,7 @@ def export_model(path: Path, output_path: Path, worker_index: int | None = None)
 
     The output is ONNX if `output_path` ends in ".onnx", and safetensors otherwise.
 
-    Without `worker_index`, a run gives its newest durable version. While the job repeats rounds,
-    the model from before the rollback is exported, until the repeat has reached its position.
+    Without `worker_index`, a run gives the model of its newest committed round.
     """
     run = RunDirectory(path)
     if run.is_set_up:
@@ -48,30 +54,28 @@ def export_model(path: Path, output_path: Path, worker_index: int | None = None)
             f"{path} is not a run; name the --output-directory of `gradmesh train`, or, without "
             "--worker, the --state-directory of `gradmesh worker`"
         )
-    state = current_state = read_durable_state(path, _raise_corruption_error)
-    round_number = state.version.header.progress.round if state else 0
-    amendments = state.amendments if state else ()
-    if state and not state.final:
-        # A worker retains a version before it replaces that, so this order of reads misses none.
-        if run.is_set_up and worker_index is None:
-            members = kit.create_membership().members
-            furthest = read_furthest_state(run, members, _log_corruption_warning)
-        else:
-            furthest = read_durable_state(path / FURTHEST_DIRECTORY_NAME, _log_corruption_warning)
-        if furthest and get_position(furthest) > get_position(state):
-            state = furthest
-    if state is None or not (get_position(state) or state.version.header.is_imported):
+
+    def read_model(store: Store, state: StoredState) -> TrainedModel | None:
+        plan = state.committed.plan
+        # Only a checkpoint is certain to have the job's initial model.
+        digests = {checkpoint.digest for checkpoint in state.head.plan.list_certified_checkpoints()}
+        if not plan.round or (
+            digests.isdisjoint(store.list_checkpoints()) and not state.hard_state.base
+        ):
+            return None
+        membership = read_membership(
+            path, max(state.hard_state.amendments, kit_amendments, key=len)
+        )
+        if (model := read_final_model(store, state)) is None:
+            learner = create_worker_learner(
+                manifest, create_checked_trainer(manifest), _NoRows(), 0, has_shard=False
+            )
+            replay_log(store, state, learner, state.committed.entry.index)
+            model = learner.get_parameters()
+        return describe_model(model, state.committed, membership)
+
+    if (trained := read_state_directory(path, read_model, _raise_corruption_error)) is None:
         raise GradmeshError(f"{path} has no trained model; retry once the worker is training")
-    membership = read_membership(path, max(amendments, state.amendments, kit_amendments, key=len))
-    version, settings = state.version, manifest.create_protocol_settings()
-    if not state.final:
-        get_rate_factor = partial(compute_schedule_factor, manifest.job.training)
-        version = add_prior_rates(settings, version, get_rate_factor)
-    if state is not current_state:
-        # A job that overfits rolls back from its last position, before it selects its best version.
-        version = restore_best_version(settings, version, membership)
-    trained = describe_version(version, state.final, membership)
-    trained = replace(trained, round=max(trained.round, round_number))
     save_trained_model(output_path, manifest, trained)
     return trained
 
@@ -85,7 +89,7 @@ def _select_state_directory(run: RunDirectory, worker_index: int | None) -> Path
             _raise_corruption_error(errors[0])
         for error in errors:
             _log_corruption_warning(error)
-        worker_index = newest.owner.index if newest else None
+        worker_index = newest.hard_state.owner.index if newest else None
     if worker_index is None:
         raise GradmeshError(f"{run.path} has no trained model; retry once it is training")
     if not 0 <= worker_index < membership.index_count:

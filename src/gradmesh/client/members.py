@@ -8,30 +8,31 @@ each amendment to each other.
 import dataclasses
 import fcntl
 import logging
-import statistics
-import time
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from datetime import timedelta
 from pathlib import Path
-from typing import Literal
+from typing import Any, Literal
 
 from msgspec.structs import replace
 
-from gradmesh.client.amendments import fetch_amendments, list_outdated_workers
-from gradmesh.client.cluster import Cluster, create_unreachable_error, open_cluster
+from gradmesh.client.amendments import fetch_amendments
+from gradmesh.client.checkpoints import list_checkpoints
+from gradmesh.client.cluster import Cluster, open_cluster
+from gradmesh.client.delivery import send_amendments
 from gradmesh.client.descriptions import describe_lost_defense
+from gradmesh.client.member_shards import (
+    UNKNOWN_SHARD,
+    check_objective_weight,
+    check_rows_are_new,
+    compute_shard_statistics,
+    describe_shard,
+    find_predecessor,
+)
 from gradmesh.client.removals import is_last_member_with_rows, plan_removal
-from gradmesh.client.run_directory import RunDirectory
 from gradmesh.client.states import read_newest_state
 from gradmesh.config_file import suggest_name
-from gradmesh.data.reader import iterate_batches
-from gradmesh.data.shard_fingerprint import (
-    compute_shard_fingerprint,
-    find_digests,
-)
-from gradmesh.data.shards import find_shared_path, list_data_files
-from gradmesh.data.statistics import CLIP_LIMIT, ShardStatistics, compute_statistics
+from gradmesh.data.statistics import ShardStatistics
 from gradmesh.errors import GradmeshError, InputError, prefix_errors
 from gradmesh.paths import (
     add_error_filename,
@@ -51,7 +52,6 @@ from gradmesh.provisioning.manifest import AmendmentRecord, sign_document
 from gradmesh.provisioning.profiles import describe_added_member
 from gradmesh.provisioning.shard_identity import compute_row_digest
 from gradmesh.provisioning.shard_splits import find_split_shards
-from gradmesh.provisioning.statistics_file import read_statistics
 from gradmesh.provisioning.topology import check_connectivity, parse_address
 from gradmesh.storage.files import write_atomically
 from gradmesh.transport.certificates import (
@@ -61,12 +61,8 @@ from gradmesh.transport.certificates import (
     get_public_key,
     issue_certificate,
 )
-from gradmesh.worker.query_handler import Answer, Query
 
-_CONFIRMATION_TIMEOUT_SECONDS = 30.0
-_POLL_SECONDS = 0.1
 _LOCK_FILE_NAME = "members.lock"
-_UNKNOWN_SHARD = ShardStatistics(path="", row_count=0, positive_count=0, columns={})
 
 _logger = logging.getLogger(__name__)
 
@@ -87,14 +83,15 @@ def add_member(
     """
     with _open_authority(path) as (cluster, authority):
         member = _create_member(cluster, site, address)
-        shard = _describe_shard(cluster, member.index, data_path, statistics_path)
+        shard = describe_shard(cluster, member.index, data_path, statistics_path)
         cluster = _update_split_shards(cluster, authority, member.index, shard, data_path)
-        _check_rows_are_new(cluster, member.index, shard)
-        _check_objective_weight(cluster, shard)
+        check_rows_are_new(cluster, member.index, shard)
+        check_objective_weight(cluster, shard)
         member = describe_added_member(cluster.kit.manifest, member, shard)
         credentials = issue_certificate(authority, member.index)
         member = replace(member, public_key=get_public_key(credentials))
-        kit = _amend_kit(cluster, authority, "add", member, shard)
+        predecessor = find_predecessor(cluster, shard, data_path)
+        kit = _amend_kit(cluster, authority, "add", member, shard, predecessor_index=predecessor)
         directory = get_worker_kit_directory(cluster.kit_directory, member.index)
         write_kit(directory, dataclasses.replace(kit, index=member.index, credentials=credentials))
         if cluster.run is not None and data_path is not None:
@@ -110,11 +107,11 @@ def update_member(
     with _open_authority(path) as (cluster, authority):
         if (member := cluster.membership.members.get(index)) is None:
             raise InputError(f"worker {index} is not a member; `gradmesh status` lists the members")
-        shard = _describe_shard(cluster, index, data_path, statistics_path)
+        shard = describe_shard(cluster, index, data_path, statistics_path)
         if not shard.row_count:
             raise InputError("pass the --statistics or the --data of a shard that has rows")
         cluster = _update_split_shards(cluster, authority, index, shard, data_path)
-        _check_rows_are_new(cluster, index, shard)
+        check_rows_are_new(cluster, index, shard)
         kit = _amend_kit(cluster, authority, "update", member, shard)
         if cluster.run is not None and data_path is not None:
             cluster.run.replace_shard(index, data_path)
@@ -133,7 +130,7 @@ def _update_split_shards(
     paths = {i: p for i in others if cluster.run and path_exists(p := cluster.run.find_shard(i))}
     for other_index, path in find_split_shards(shard.fingerprint, data_path, others, paths).items():
         member = cluster.membership.members[other_index]
-        remainder = _compute_shard_statistics(cluster, path)
+        remainder = compute_shard_statistics(cluster, path)
         if not remainder.row_count:
             raise InputError(f"{path} has no rows left; remove worker {other_index} first")
         kit = _amend_kit(cluster, authority, "update", member, remainder)
@@ -202,6 +199,22 @@ def allow_member(path: Path, index: int, allowance: float) -> None:
             _store_amendments(cluster, kit.signed_amendments)
 
 
+def restore_checkpoint(path: Path, round_number: int) -> None:
+    """Continue the job from its checkpoint of `round_number`, and discard all later training."""
+    with _open_authority(path) as (cluster, authority):
+        indexes = {checkpoint.round: checkpoint.index for checkpoint in list_checkpoints(path)}
+        if round_number not in indexes:
+            raise InputError(
+                f"the job retains no checkpoint of round {round_number}; it has those of rounds "
+                f"{list(indexes)}"
+            )
+        member = next(iter(cluster.membership.members.values()))
+        kit = _amend_kit(
+            cluster, authority, "restore", member, checkpoint_index=indexes[round_number]
+        )
+        _store_amendments(cluster, kit.signed_amendments)
+
+
 def renew_certificates(path: Path, lifetime: timedelta = CERTIFICATE_LIFETIME) -> list[Path]:
     """Certify the keys of the members and the operator again, and return the members' files."""
     with _open_authority(path) as (cluster, authority):
@@ -221,17 +234,16 @@ def renew_certificates(path: Path, lifetime: timedelta = CERTIFICATE_LIFETIME) -
 
 
 def deliver_amendments(path: Path) -> list[int]:
-    """Return workers that have all amendments in their logs, once there is at least one.
+    """Return the workers that have confirmed that a quorum has logged all amendments.
 
     The result is empty for a run without reachable workers, which read the amendments at start.
-    Raise GradmeshError after the delivery if it has not reached the model or a worker's kit.
+    Raise GradmeshError if the change is pending, or has not reached the model or a worker's kit.
     """
     cluster, failures = open_cluster(path), []
     if path_exists(cluster.kit_directory / AUTHORITY_KEY_FILE_NAME):
-        # Releases up to 0.4.0 did not update the workers' kits.
         with _open_authority(path) as (cluster, _):
             failures = _store_amendments(cluster, cluster.kit.signed_amendments)
-    indexes = _send_amendments(cluster, path)
+    indexes = send_amendments(cluster, path)
     if failures:
         summary = (
             f"the change is stored, and workers {indexes} have logged it, but these copies of "
@@ -240,49 +252,6 @@ def deliver_amendments(path: Path) -> list[int]:
         )
         raise GradmeshError("\n".join([summary, *failures]))
     return indexes
-
-
-def _send_amendments(cluster: Cluster, path: Path) -> list[int]:
-    query = Query(cluster.kit.signed_amendments)
-    deadline = time.monotonic() + _CONFIRMATION_TIMEOUT_SECONDS
-    while (result := cluster.query_members(query)).answers and time.monotonic() < deadline:
-        indexes = {answer.status.index for answer in result.answers}
-        if confirmed := indexes.difference(list_outdated_workers(cluster, result.answers)):
-            _check_model_has_amendments(cluster, result.answers)
-            if all(answer.status.term.wait_reason == "quorum" for answer in result.answers):
-                _logger.warning(
-                    "the workers that answered have no quorum. If the others are only cut off, "
-                    "they can finish without this change"
-                )
-            return sorted(confirmed)
-        time.sleep(_POLL_SECONDS)
-    if not result.answers and cluster.run is not None:
-        return []
-    cause = "workers are still recovering" if result.answers else create_unreachable_error(result)
-    raise GradmeshError(
-        f"the change is signed and stored, but no worker has confirmed it; retry with "
-        f"`gradmesh members deliver {path}`. Cause: {cause}"
-    )
-
-
-def _check_model_has_amendments(cluster: Cluster, answers: list[Answer]) -> None:
-    """A change can be signed after the job's end if no worker answers. A revocation still works."""
-    membership = cluster.membership
-    versions = [a.status.model_membership_version for a in answers if a.status.final_digest]
-    if 2 * len(versions) > len(answers):
-        version = min(statistics.median_high(versions), membership.version)
-        changed = membership.copy_version(version).members.keys() ^ membership.members.keys()
-        if indexes := sorted(changed - membership.revoked_indexes):
-            raise GradmeshError(
-                f"the job finished before workers {indexes} were added or removed, so its final "
-                "model does not have that change; provision a new job"
-            )
-        if indexes := sorted(changed & {i for a in answers for i in a.status.missing_workers}):
-            _logger.warning(
-                "the job finished before workers %s were revoked, so its final model includes "
-                "any gradients that they contributed; provision a new job to exclude those",
-                indexes,
-            )
 
 
 @contextmanager
@@ -335,15 +304,14 @@ def _amend_kit(
     authority: Authority,
     action: AmendmentAction,
     member: Member,
-    shard: ShardStatistics = _UNKNOWN_SHARD,
-    allowance: float = 1.0,
-    waived_indexes: tuple[int, ...] = (),
+    shard: ShardStatistics = UNKNOWN_SHARD,
+    **fields: Any,
 ) -> Kit:
     _check_job_is_unfinished(cluster, action)
     if action == "update":
         _warn_of_unchanged_weight(cluster.kit, member.index, shard.row_count)
     version, digest = cluster.membership.version + 1, cluster.membership.compute_latest_digest()
-    amendment = Amendment(version, action, member, allowance, waived_indexes, digest)
+    amendment = Amendment(version, action, member, previous_digest=digest, **fields)
     record = AmendmentRecord(
         amendment=amendment,
         row_count=shard.row_count,
@@ -381,12 +349,13 @@ def _check_job_is_unfinished(cluster: Cluster, action: AmendmentAction) -> None:
         answers = [] if action == "revoke" else cluster.query_members().answers
         if 2 * sum(answer.status.state == "finished" for answer in answers) > len(answers):
             raise InputError(
-                "the job has finished, so its members no longer affect its model; provision a new "
-                "job"
+                "the job has finished, so its model no longer changes; provision a new job"
             )
-    elif (state := read_newest_state(cluster.run, cluster.membership.members)) and state.final:
+    elif (
+        state := read_newest_state(cluster.run, cluster.membership.members)
+    ) and state.committed.plan.is_final:
         raise InputError(
-            f"{cluster.run.path} has finished, so its members no longer affect its model; change "
+            f"{cluster.run.path} has finished, so its model no longer changes; change "
             "data.shards, and train in a new output directory"
         )
 
@@ -412,92 +381,3 @@ def _create_member(cluster: Cluster, site: str | None, address: str | None) -> M
             )
     is_dialable = is_site_dialed and (cluster.run is not None or address is not None)
     return Member(membership.index_count, site, is_dialable, address)
-
-
-def _describe_shard(
-    cluster: Cluster, index: int, data_path: Path | None, statistics_path: Path | None
-) -> ShardStatistics:
-    """Return the statistics of an added worker's shard. They have no rows if it is unknown."""
-    manifest = cluster.kit.manifest
-    if data_path is not None:
-        if cluster.run is not None:
-            _check_shard_is_new(cluster, cluster.run, index, data_path)
-        if sum(len(batch.labels) for batch in iterate_batches(data_path, manifest.encoding)):
-            return _compute_shard_statistics(cluster, data_path)
-    elif cluster.run is not None:
-        raise InputError("--data is missing; a run needs the path of the new worker's shard")
-    elif statistics_path is not None:
-        shard = read_statistics(statistics_path, manifest.job.data, manifest.encoding)
-        if shard.row_count and (
-            names := manifest.encoding.get_column_names() - shard.columns.keys()
-        ):
-            raise InputError(
-                f"{statistics_path}: the shard lacks the job's column {min(names)!r}; add it, and "
-                "run `gradmesh statistics` again"
-            )
-        return shard
-    elif manifest.job.data.weighting == "rows":
-        raise InputError('data.weighting = "rows" needs a row count; pass --statistics or --data')
-    return _UNKNOWN_SHARD
-
-
-def _compute_shard_statistics(cluster: Cluster, path: Path) -> ShardStatistics:
-    """A manifest without `row_digests` is from a release that accepted more kinds of values."""
-    manifest = cluster.kit.manifest
-    if any(manifest.row_digests):
-        return compute_statistics(path, manifest.job.data)
-    numeric_names = tuple(feature.name for feature in manifest.encoding.numeric_features)
-    key_names = tuple(feature.name for feature in manifest.encoding.categorical_features)
-    config, names = (
-        replace(manifest.job.data, categorical=key_names, numeric=numeric_names),
-        manifest.encoding.get_column_names(),
-    )
-    return compute_statistics(path, config, allows_merged_keys=True, column_names=names)
-
-
-def _check_shard_is_new(
-    cluster: Cluster, run: RunDirectory, own_index: int, data_path: Path
-) -> None:
-    label = cluster.kit.manifest.job.data.label
-    for index in cluster.membership.members.keys() - {own_index}:
-        if run.find_shard(index).resolve() == data_path.resolve():
-            raise InputError(f"--data: {data_path} is the shard of worker {index}; name a new one")
-        if shared_path := find_shared_path([run.find_shard(index), data_path], label):
-            raise InputError(
-                f"--data: {shared_path} is also in the shard of worker {index}; name a new shard"
-            )
-    holdout = cluster.kit.manifest.job.data.holdout
-    if holdout and path_exists(path := Path(run.read_record().job_directory, holdout)):
-        # A smaller file may have only the header, with which every shard begins.
-        fingerprint = compute_shard_fingerprint(list_data_files(path))
-        digests = sorted(fingerprint, key=lambda digest: digest.size)[-1:]
-        if find_digests(list_data_files(data_path), digests):
-            raise InputError(f"--data: {data_path} has rows of data.holdout; name another shard")
-
-
-def _check_rows_are_new(cluster: Cluster, own_index: int, shard: ShardStatistics) -> None:
-    """A run of an earlier release has no signed row digests, but it has the members' shards."""
-    new_digest = compute_row_digest(shard)
-    for index, (*_, digest) in cluster.kit.get_signed_shards().items() if shard.row_count else ():
-        if not digest and cluster.run and cluster.kit.get_row_count(index) == shard.row_count:
-            path = cluster.run.find_shard(index)
-            if path_exists(path):
-                digest = compute_row_digest(_compute_shard_statistics(cluster, path))
-        if digest == new_digest and index != own_index:
-            raise InputError(
-                f"{shard.path} has the same rows as the shard of worker {index}; name another "
-                f"shard, or remove worker {index} first"
-            )
-
-
-def _check_objective_weight(cluster: Cluster, shard: ShardStatistics) -> None:
-    """A standardized feature's gradient can reach `CLIP_LIMIT`, and an overflow ends the worker."""
-    manifest = cluster.kit.manifest
-    weight = manifest.compute_objective_weight(shard.row_count)
-    max_weight = manifest.create_protocol_settings().max_gradient_value / CLIP_LIMIT
-    if weight > max_weight:
-        raise InputError(
-            f'with data.weighting = "rows", {shard.path} has {weight:,.0f} times the weight of the '
-            f"mean provisioned shard, above the limit of {max_weight:,.0f}; split it among several "
-            "workers, or provision a new job"
-        )

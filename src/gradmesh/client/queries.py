@@ -21,6 +21,8 @@ _LATER_BATCH_SIZE = 64
 # In a larger cluster, more workers are asked than must answer, because some are always slow.
 _MAX_UNHEDGED_WORKER_COUNT = 64
 _HEDGED_BATCH_SIZE = 9
+# Machines that are off occupy a connection each until the timeout.
+_MAX_CONNECTION_COUNT = 256
 _TIMEOUT_SECONDS = 5.0
 # After the first answer, a paused or cut-off worker may delay the result by this much.
 _STRAGGLER_SECONDS = 0.5
@@ -30,12 +32,13 @@ _STRAGGLER_SECONDS = 0.5
 class QueryResult:
     """`failures` has a message for each worker that could not be reached.
 
-    Those in `timed_out_indexes` may still be running.
+    Those in `timed_out_indexes` may still be running. The others are in `refused_indexes`.
     """
 
     answers: list[Answer] = field(default_factory=list)
     failures: list[str] = field(default_factory=list)
     timed_out_indexes: list[int] = field(default_factory=list)
+    refused_indexes: list[int] = field(default_factory=list)
 
 
 def query_workers(
@@ -85,7 +88,7 @@ async def _query_batch(
     needs_all: bool = False,
 ) -> None:
     hello, payload = kit.manifest.create_hello(), msgspec.msgpack.encode(query)
-    semaphore = asyncio.Semaphore(_LATER_BATCH_SIZE)
+    semaphore = asyncio.Semaphore(_MAX_CONNECTION_COUNT)
 
     async def collect_answer(index: int, address: Address) -> None:
         try:
@@ -101,6 +104,8 @@ async def _query_batch(
             result.failures.append(str(error))
             if isinstance(error, LinkTimeoutError):
                 result.timed_out_indexes.append(index)
+            else:
+                result.refused_indexes.append(index)
         except msgspec.DecodeError as error:
             result.failures.append(f"Worker {index} sent an invalid answer: {error}.")
 

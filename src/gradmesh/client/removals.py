@@ -61,33 +61,17 @@ def is_last_member_with_rows(cluster: Cluster, index: int) -> bool:
     return membership.members.keys() - empty_indexes == {index}
 
 
-def find_unwaived_workers(cluster: Cluster) -> tuple[list[int], bool]:
-    """Return the former members that a run may wait for, and whether a member has their rounds."""
-    membership = cluster.membership
-    index = min(membership.former_members, default=None)
-    if cluster.run is None or index is None:
-        return [], False
-    if not _find_required_workers(membership, index, 0, may_restart=True):
-        # No log needs to be read.
-        return [], False
-    required, has_copy, waived = _inspect_run(cluster, cluster.run, index)
-    return sorted(required - waived), has_copy
-
-
 def _inspect_run(cluster: Cluster, run: RunDirectory, index: int) -> _Inspection:
     """The launcher stops a removed worker at once, but its log shows what it has."""
     membership = cluster.membership
     newest = read_newest_state(run, range(membership.index_count))
     remaining = read_newest_state(run, membership.members.keys() - {index})
-    first_version = remaining.version.header.membership_version if remaining else 0
     has_copy = newest is None or (
-        remaining is not None and remaining.version.id.number >= newest.version.id.number - 1
+        remaining is not None and not newest.committed.entry.is_newer_than(remaining.head.entry)
     )
-    if newest and remaining and newest.version.header.is_imported and not newest.final:
-        # Imports differ in `number`, and a removal restarts their job from the initial model.
-        has_copy = True
+    first_version = remaining.head.ledger.membership_version if remaining else 0
     waived = membership.list_waived_workers(
-        newest.version.header.membership_version if newest else 0
+        newest.committed.ledger.membership_version if newest else 0
     )
     required = _find_required_workers(membership, index, first_version, may_restart=True)
     return _Inspection(required, has_copy, set(waived))

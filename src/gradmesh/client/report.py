@@ -1,21 +1,24 @@
 """The outcome of a job, from the states of its stopped workers."""
 
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from pathlib import Path
 
 from msgspec import Struct
 
 from gradmesh.arrays import FloatVector
 from gradmesh.audit.offline import AuditReport
-from gradmesh.audit.replay import audit_durable_states, count_final_models, select_newest_state
+from gradmesh.audit.replay import audit_durable_states, count_final_models
+from gradmesh.client.run_directory import RunDirectory
+from gradmesh.client.states import read_durable_states, read_findings, read_state_directory
 from gradmesh.data.reader import iterate_batches
 from gradmesh.errors import GradmeshError
-from gradmesh.protocol import DurableState, Finding, Membership
+from gradmesh.protocol import Finding, Membership, StoredState
+from gradmesh.provisioning.kit import Kit
 from gradmesh.provisioning.manifest import Manifest
 from gradmesh.training.factory import create_trainer
 from gradmesh.training.metrics import Metrics
 from gradmesh.training.scoring import evaluate_parameters
-from gradmesh.worker.publication import TrainedModel, describe_version
+from gradmesh.worker.publication import TrainedModel, describe_model, read_final_model
 
 _NO_RESULT_MESSAGE = "no worker has a final model; run the same command again to resume"
 
@@ -35,6 +38,7 @@ class JobReport(Struct, frozen=True, kw_only=True):
         has_consensus: Whether all finished workers have the same model, byte for byte.
         missing_workers: The members that do not have the objective's weight in the model.
         extension_rounds: The rounds that were repeated, to restore the weight of late workers.
+        removed_workers: The last round of each former member whose effect remains in the model.
         stop_round: Set if early stopping has shortened the job to this many rounds.
         best_round: Set if early stopping has returned to the model of this schedule position.
         metrics: The result's metrics on the holdout, if the job has one.
@@ -46,32 +50,47 @@ class JobReport(Struct, frozen=True, kw_only=True):
     missing_workers: tuple[int, ...]
     extension_rounds: int
     restricted_workers: tuple[RestrictedWorker, ...]
+    removed_workers: dict[int, int] = {}
     stop_round: int | None = None
     best_round: int | None = None
     metrics: Metrics | None = None
 
 
 def create_report(
-    states: Mapping[int, DurableState], membership: Membership, findings: tuple[Finding, ...] = ()
+    states: Mapping[int, StoredState],
+    membership: Membership,
+    read_model: Callable[[int], FloatVector | None],
+    findings: tuple[Finding, ...] = (),
 ) -> tuple[JobReport, TrainedModel]:
-    result = select_newest_state(states.values())
-    if result is None or result.final is None:
+    """`read_model` returns the final model of the worker with an index, if that has it."""
+    for index, state in sorted(states.items()):
+        if state.committed.plan.is_final and (model := read_model(index)) is not None:
+            break
+    else:
         raise GradmeshError(_NO_RESULT_MESSAGE)
-    trained = describe_version(result.version, result.final, membership)
-    header, progress = result.final.header, result.final.header.progress
+    trained, ledger = describe_model(model, state.committed, membership), state.committed.ledger
     report = JobReport(
-        audit=audit_durable_states(states, membership.members, findings),
-        result_worker=result.owner.index,
+        audit=audit_durable_states(states, membership, findings),
+        result_worker=index,
         has_consensus=count_final_models(states.values()) <= 1,
         missing_workers=trained.missing_workers,
-        extension_rounds=progress.repeated_rounds,
+        removed_workers=dict(trained.removed_workers),
+        extension_rounds=ledger.extension_rounds,
         restricted_workers=tuple(
             RestrictedWorker(*item) for item in trained.clipped_workers.items()
         ),
-        stop_round=header.number if header.number < progress.position else None,
-        best_round=progress.restored_position or None,
+        stop_round=ledger.round - ledger.skipped_rounds if ledger.skipped_rounds else None,
+        best_round=trained.position if trained.position < ledger.plan.position else None,
     )
     return report, trained
+
+
+def create_run_report(run: RunDirectory, kit: Kit) -> tuple[JobReport, TrainedModel]:
+    def read_model(index: int) -> FloatVector | None:
+        return read_state_directory(run.get_state_directory(index), read_final_model)
+
+    states, membership = read_durable_states(run, kit)
+    return create_report(states, membership, read_model, read_findings(run, states))
 
 
 def evaluate_holdout(manifest: Manifest, model: FloatVector, holdout_path: Path) -> Metrics:

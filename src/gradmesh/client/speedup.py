@@ -7,7 +7,7 @@ from pathlib import Path
 from gradmesh.client.cluster import open_cluster
 from gradmesh.client.states import is_state_directory, read_durable_state, read_newest_state
 from gradmesh.errors import GradmeshError, InputError
-from gradmesh.protocol import DurableState, summarize_weights
+from gradmesh.protocol import StoredState, summarize_weights
 from gradmesh.provisioning.kit import read_manifest, read_membership, read_row_counts
 from gradmesh.provisioning.tree_layout import compute_effective_node_count
 
@@ -31,7 +31,7 @@ class AppliedWeights:
 def measure_run_weights(path: Path) -> AppliedWeights:
     """Measure a run, live or stopped. Any worker's state directory has the counts."""
     if is_state_directory(path):
-        return _measure_tally(path, read_durable_state(path))
+        return _measure_weights(path, read_durable_state(path))
     cluster = open_cluster(path)
     if cluster.run is None:
         raise InputError(
@@ -39,20 +39,20 @@ def measure_run_weights(path: Path) -> AppliedWeights:
             "worker, on that worker's machine"
         )
     state = read_newest_state(cluster.run, cluster.membership.members)
-    return _measure_tally(cluster.kit_directory, state)
+    return _measure_weights(cluster.kit_directory, state)
 
 
-def _measure_tally(manifest_directory: Path, state: DurableState | None) -> AppliedWeights:
-    if not (state and state.version.id.term and state.version.state.tally["weight"].any()):
+def _measure_weights(manifest_directory: Path, state: StoredState | None) -> AppliedWeights:
+    if not (state and state.head.plan.cursors.any()):
         raise GradmeshError("no weights are durable yet; retry once the job is training")
-    manifest, version = read_manifest(manifest_directory), state.version
-    members = read_membership(manifest_directory, state.amendments).members
-    row_counts = read_row_counts(manifest_directory, state.amendments)
-    applied = summarize_weights(version.state.tally, members).applied_weights
+    manifest, ledger = read_manifest(manifest_directory), state.head.ledger
+    membership = read_membership(manifest_directory, state.hard_state.amendments)
+    row_counts = read_row_counts(manifest_directory, state.hard_state.amendments)
+    applied = summarize_weights(ledger, membership).applied_weights
     weights = {i: w * manifest.compute_objective_weight(row_counts[i]) for i, w in applied.items()}
-    round_count = version.header.number - version.header.is_proposal
+    round_count = ledger.round - ledger.skipped_rounds
     minibatch_count = round_count * manifest.job.training.min_local_steps
-    speeds = {i: count / minibatch_count for i in weights if (count := version.get_step_index(i))}
+    speeds = {i: count / minibatch_count for i in weights if (count := ledger.plan.get_cursor(i))}
     mean_weight = statistics.fmean(weights.values())
     return AppliedWeights(
         compute_effective_node_count([weights[i] for i in speeds], list(speeds.values())),

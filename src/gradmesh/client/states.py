@@ -1,70 +1,82 @@
 """Reads workers' state directories without a lock. A corrupt log counts as an empty one."""
 
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
+from typing import TypeVar
 
-from gradmesh.arrays import Buffer
+from gradmesh.audit.authenticity import StateVerifier
 from gradmesh.audit.replay import select_newest_state
 from gradmesh.client.run_directory import RunDirectory
-from gradmesh.packing import UnpackedRecords
-from gradmesh.protocol import DurableState, Finding, Membership, StateVerifier
-from gradmesh.provisioning.kit import Kit, load_kit
-from gradmesh.storage.log import scan_records
-from gradmesh.storage.segments import FILE_NAMES, CorruptLogError
+from gradmesh.migration.context import JobContext
+from gradmesh.migration.state_directories import select_readable_store
+from gradmesh.migration.verification import attach_start_checkpoint, remove_forged_states
+from gradmesh.paths import path_exists
+from gradmesh.protocol import Checkpoint, Finding, Membership, Store, StoredState, read_stored_state
+from gradmesh.provisioning.kit import (
+    CERTIFICATE_FILE_NAME,
+    MANIFEST_FILE_NAME,
+    Kit,
+    load_kit,
+    read_manifest,
+    read_membership,
+)
+from gradmesh.storage.segments import CorruptLogError
+from gradmesh.storage.snapshot import read_store
 from gradmesh.worker.event_log import read_event_messages
-from gradmesh.worker.furthest_state import FURTHEST_DIRECTORY_NAME, get_position
-from gradmesh.worker.publication import WorkerProgress
-from gradmesh.worker.recovery import decode_state
+from gradmesh.worker.publication import WorkerProgress, find_final_checkpoint
 from gradmesh.worker.signer import CertificateSigner
 
 CorruptionHandler = Callable[[CorruptLogError], None]
+ResultType = TypeVar("ResultType")
 
 
 def is_state_directory(path: Path) -> bool:
-    return (path / FILE_NAMES[0]).exists()
+    return path_exists(path / MANIFEST_FILE_NAME) and not path_exists(path / CERTIFICATE_FILE_NAME)
+
+
+def read_state_directory(
+    directory: Path,
+    convert: Callable[[Store, StoredState], ResultType],
+    handle_corruption: CorruptionHandler | None = None,
+) -> ResultType | None:
+    """Return `convert(store, state)`, or None without a log. The store is open during that call."""
+
+    def convert_store(store: Store) -> ResultType | None:
+        if not is_state_directory(directory):
+            return None
+        manifest, membership = read_manifest(directory), read_membership(directory, ())
+        context = JobContext(manifest, manifest.create_protocol_settings(), membership)
+        store = select_readable_store(directory, store, context)
+        state = read_stored_state(store, context.settings, membership)
+        return convert(store, state) if state else None
+
+    try:
+        return read_store(directory, convert_store)
+    except CorruptLogError as error:
+        if handle_corruption:
+            handle_corruption(error)
+    return None
 
 
 def read_durable_state(
     directory: Path, handle_corruption: CorruptionHandler | None = None
-) -> DurableState | None:
-    def decode_records(records: Sequence[Buffer]) -> DurableState | None:
-        return decode_state(UnpackedRecords(records), directory) if records else None
-
-    try:
-        return scan_records(directory, decode_records)
-    except CorruptLogError as error:
-        if handle_corruption:
-            handle_corruption(error)
-    except FileNotFoundError:
-        pass
-    return None
+) -> StoredState | None:
+    return read_state_directory(directory, lambda _, state: state, handle_corruption)
 
 
-def read_durable_states(run: RunDirectory, kit: Kit) -> tuple[dict[int, DurableState], Membership]:
+def read_durable_states(run: RunDirectory, kit: Kit) -> tuple[dict[int, StoredState], Membership]:
     """The states are consistent only if no worker runs. An amendment counts once it is signed."""
     membership = kit.create_membership()
     states = list(_read_authentic_states(run, kit, membership, range(membership.index_count)))
-    return {s.owner.index: s for s in states if s.owner.index in membership.members}, membership
+    return {index: state for index, state in states if index in membership.members}, membership
 
 
 def read_newest_state(
     run: RunDirectory, indexes: Iterable[int], handle_corruption: CorruptionHandler | None = None
-) -> DurableState | None:
+) -> StoredState | None:
     kit = load_kit(run.kits_directory)
-    return select_newest_state(
-        _read_authentic_states(run, kit, kit.create_membership(), indexes, "", handle_corruption)
-    )
-
-
-def read_furthest_state(
-    run: RunDirectory, indexes: Iterable[int], handle_corruption: CorruptionHandler | None = None
-) -> DurableState | None:
-    """Return the state with the highest position that the workers have retained in rollbacks."""
-    kit = load_kit(run.kits_directory)
-    states = _read_authentic_states(
-        run, kit, kit.create_membership(), indexes, FURTHEST_DIRECTORY_NAME, handle_corruption
-    )
-    return max(states, key=lambda state: (get_position(state), state.version.id), default=None)
+    states = _read_authentic_states(run, kit, kit.create_membership(), indexes, handle_corruption)
+    return select_newest_state(state for _, state in states)
 
 
 def _read_authentic_states(
@@ -72,20 +84,26 @@ def _read_authentic_states(
     kit: Kit,
     membership: Membership,
     indexes: Iterable[int],
-    subdirectory: str = "",
     handle_corruption: CorruptionHandler | None = None,
-) -> Iterator[DurableState]:
+) -> Iterator[tuple[int, StoredState]]:
     """A forged state counts as an empty one. `membership` gets the states' amendments."""
     signer = CertificateSigner(kit.manifest.job_id, kit.credentials, membership)
-    verifier = StateVerifier(kit.manifest.create_protocol_settings(), membership, signer)
-    for index in sorted(indexes):
-        state = read_durable_state(run.get_state_directory(index) / subdirectory, handle_corruption)
-        if state and state.owner.index == index and verifier.is_authentic(state):
-            yield state
+    context = JobContext(kit.manifest, kit.manifest.create_protocol_settings(), membership)
+    verifier = StateVerifier(context.settings, membership, signer)
+
+    def iterate_states() -> Iterator[tuple[StoredState, Checkpoint | None]]:
+        for index in sorted(indexes):
+            directory = run.get_state_directory(index)
+            pair = read_state_directory(directory, attach_start_checkpoint, handle_corruption)
+            if pair and pair[0].hard_state.owner.index == index and verifier.is_authentic(pair[0]):
+                yield pair
+
+    for state in remove_forged_states(iterate_states(), context, signer):
+        yield state.hard_state.owner.index, state
 
 
 def read_findings(run: RunDirectory, indexes: Iterable[int]) -> tuple[Finding, ...]:
-    """A commit log has only the latest findings, and none of releases up to 0.4.0."""
+    """A commit log has only the latest findings."""
     return tuple(
         Finding(index, "lost_commits", message)
         for index in sorted(indexes)
@@ -94,10 +112,14 @@ def read_findings(run: RunDirectory, indexes: Iterable[int]) -> tuple[Finding, .
 
 
 def read_progress(directory: Path) -> WorkerProgress:
-    """The synced round may not be committed yet, so only that of the stored version is shown."""
-    if (state := read_durable_state(directory)) is None:
-        return WorkerProgress()
-    progress, is_finished = state.version.header.progress, state.final is not None
-    round_number = state.round if is_finished else state.limit_round(progress.committed_round)
-    step_index = state.version.get_step_index(state.owner.index)
-    return WorkerProgress(progress.position, round_number, step_index, state.loss, is_finished)
+    def describe_progress(store: Store, state: StoredState) -> WorkerProgress:
+        plan = state.committed.plan
+        return WorkerProgress(
+            plan.position,
+            state.published_round,
+            plan.get_cursor(state.hard_state.owner.index),
+            state.contributions[-1].total.loss if state.contributions else 0.0,
+            find_final_checkpoint(store, state) is not None,
+        )
+
+    return read_state_directory(directory, describe_progress) or WorkerProgress()

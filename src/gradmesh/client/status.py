@@ -1,27 +1,19 @@
 """`gradmesh status`: each worker's round and state.
 
-Every source gives rounds that were durable, but a source can lag or be lost. So a worker's round
-is the highest of all sources, one of which is the previous report.
+Another worker's view can be outdated. So a worker's round is the one that it has published itself,
+in an answer or in the files of its run.
 """
 
-import fcntl
-import logging
-import os
-import statistics
 import time
-from collections import defaultdict
 from collections.abc import Callable, Sequence
-from contextlib import suppress
 from pathlib import Path
-from typing import Literal
 
-import msgspec
 from msgspec import Struct
 
-from gradmesh.audit.weights import get_weight_summary
-from gradmesh.client.amendments import list_outdated_workers
+from gradmesh.client.amendments import list_outdated_workers, update_membership
 from gradmesh.client.cluster import Cluster, create_unreachable_error, open_cluster
 from gradmesh.client.process_table import compute_local_timeout
+from gradmesh.client.queries import query_all_workers
 from gradmesh.client.rejected_files import WorkerRejections, collect_rejected_files
 from gradmesh.client.run_directory import RunDirectory
 from gradmesh.client.states import read_newest_state, read_progress
@@ -33,32 +25,33 @@ from gradmesh.protocol import (
     WorkerStateName,
     WorkerStatus,
     count_attackers,
-    summarize_version,
+    list_member_statuses,
+    summarize_weights,
 )
 from gradmesh.provisioning.tree_layout import compute_quorum_size
-from gradmesh.storage.files import write_atomically
-
-_REPORTED_ROUNDS_FILE_NAME = "reported-rounds.json"
-
-_logger = logging.getLogger(__name__)
+from gradmesh.worker.query_handler import Query
 
 
 class WorkerSummary(Struct, kw_only=True):
     """One member.
 
     Attributes:
+        round: None if the worker of a deployment is unreachable or recovering, or if the worker of
+            a run has lost every record of its round.
         pid: None unless the worker is running as part of a local run.
         applied_weight: As in `MemberStatus`. None before the first round.
+        debt: As in `MemberStatus`.
     """
 
     index: int
-    round: int
+    round: int | None
     state: WorkerStateName
     pid: int | None = None
     site: str
     loss: float | None = None
     effective_weight: float = 1.0
     applied_weight: float | None = None
+    debt: float = 0.0
 
 
 class JobStatus(Struct, frozen=True, kw_only=True):
@@ -66,7 +59,9 @@ class JobStatus(Struct, frozen=True, kw_only=True):
 
     `outdated_workers` have answered, and lack an amendment of the kit. `repeat_position` is the
     position in the schedule while the job repeats rounds, and None otherwise. `has_lost_defense`
-    is set while removals have left too few members for the defense.
+    is set while removals have left too few members for the defense. `expected_last_round`
+    includes the repair that the present debts need. `has_pending_change` is set while no quorum has
+    logged an amendment of the kit.
     """
 
     job_id: str
@@ -78,13 +73,9 @@ class JobStatus(Struct, frozen=True, kw_only=True):
     outdated_workers: list[int] = []
     repeat_position: int | None = None
     has_lost_defense: bool = False
+    expected_last_round: int | None = None
+    has_pending_change: bool = False
     rejected_files: tuple[WorkerRejections, ...] = ()
-
-
-class _ReportedRounds(Struct, kw_only=True):
-    format_version: Literal[1] = 1
-    job_id: str
-    rounds: dict[int, int]
 
 
 def get_job_status(path: Path) -> JobStatus:
@@ -96,17 +87,19 @@ def get_job_status(path: Path) -> JobStatus:
     statuses = [answer.status for answer in result.answers]
     view = select_view(statuses, cluster)
     workers = _summarize_view(cluster, view)
-    _merge_rounds(workers, statuses)
     _merge_recovering_states(workers, statuses)
-    _merge_restrictions(workers, statuses)
     if cluster.run is not None:
         _add_local_processes(workers, cluster, cluster.run, has_view=view is not None)
+    else:
+        _add_published_rounds(workers, cluster, statuses)
     manifest = cluster.kit.manifest
-    weights = get_weight_summary(view) if view else read_weight_summary(cluster)
-    for index, worker in workers.items():
-        worker.applied_weight = weights.applied_weights.get(index)
-        worker.effective_weight = weights.clipped_workers.get(index, 1.0)
-    _merge_reported_rounds(workers, cluster.kit_directory, manifest.job_id)
+    members, expected_last_round = _read_accounts(cluster, view)
+    for member in members:
+        if worker := workers.get(member.index):
+            worker.applied_weight, worker.debt = member.applied_weight, member.debt
+            worker.effective_weight = member.effective_weight
+            if worker.round == 0 and member.commit_index and worker.loss is None:
+                worker.round = None
     return JobStatus(
         job_id=manifest.job_id,
         total_rounds=manifest.job.training.rounds,
@@ -117,6 +110,10 @@ def get_job_status(path: Path) -> JobStatus:
         outdated_workers=list_outdated_workers(cluster, result.answers),
         repeat_position=get_repeat_position(view) if view else None,
         has_lost_defense=cluster.has_lost_defense(len(workers)),
+        expected_last_round=expected_last_round,
+        has_pending_change=view is not None
+        and not view.final_digest
+        and view.model_membership_version < cluster.membership.version,
         rejected_files=collect_rejected_files(cluster, view, statuses),
     )
 
@@ -145,28 +142,42 @@ def _rank_view(status: WorkerStatus) -> tuple[int, ...]:
     # A worker that has just started has not noticed yet that it lacks a quorum.
     has_quorum = status.term.wait_reason != "quorum" and status.round is not None
     number = status.audit.snapshot_index if has_quorum else 0
-    # A worker of releases up to 0.3.0 did not list itself as missing.
-    return status.membership_version, number, len(status.missing_workers), live_count
+    return status.membership_version, number, live_count
 
 
 def read_weight_summary(cluster: Cluster) -> WeightSummary:
     assert cluster.run is not None
     state = read_newest_state(cluster.run, cluster.membership.members)
-    if state is None or not state.version.id.number:
+    if state is None or not state.head.plan.round:
         return WeightSummary({})
-    return summarize_version(state.version, cluster.membership.members)
+    return summarize_weights(state.head.ledger, cluster.membership)
+
+
+def _read_accounts(
+    cluster: Cluster, view: WorkerStatus | None
+) -> tuple[Sequence[MemberStatus], int | None]:
+    """Return the members, unless no round is complete, and the expected last round."""
+    if view:
+        last_round = None if view.round is None else view.round + view.remaining_rounds
+        return view.members if view.audit.snapshot_index else (), last_round
+    assert cluster.run is not None
+    state = read_newest_state(cluster.run, cluster.membership.members)
+    if state is None or not state.head.plan.round:
+        return (), None
+    members = list_member_statuses(state.head.ledger, cluster.membership)
+    return members, state.head.plan.round + state.head.ledger.remaining_rounds
 
 
 def _summarize_view(cluster: Cluster, view: WorkerStatus | None) -> dict[int, WorkerSummary]:
     workers = {
-        index: WorkerSummary(index=index, round=0, state="unreachable", site=member.site)
+        index: WorkerSummary(index=index, round=None, state="unreachable", site=member.site)
         for index, member in sorted(cluster.membership.members.items())
     }
     if view is None:
         return workers
     reported = {
         m.index: WorkerSummary(
-            index=m.index, round=0, state=m.state, site=m.site, loss=m.loss or None
+            index=m.index, round=None, state=m.state, site=m.site, loss=m.loss or None
         )
         for m in view.members
     }
@@ -175,10 +186,34 @@ def _summarize_view(cluster: Cluster, view: WorkerStatus | None) -> dict[int, Wo
     return {index: reported.get(index, worker) for index, worker in workers.items()}
 
 
-def _merge_rounds(workers: dict[int, WorkerSummary], statuses: Sequence[WorkerStatus]) -> None:
-    for member in (member for status in statuses for member in status.members):
-        if worker := workers.get(member.index):
-            worker.round = max(worker.round, member.round)
+def _add_published_rounds(
+    workers: dict[int, WorkerSummary], cluster: Cluster, statuses: Sequence[WorkerStatus]
+) -> None:
+    """A worker that accepts no connection has the round of its last vote in the log."""
+    if not workers.keys() <= cluster.membership.members.keys():
+        cluster = update_membership(cluster)
+    addresses = cluster.get_addresses()
+    skipped = {s.index for s in statuses} | {
+        i for i in workers if workers[i].state == "unreachable"
+    }
+    others = {index: address for index, address in addresses.items() if index not in skipped}
+    result = query_all_workers(cluster.kit, others, Query(attachment="none"))
+    rounds = {s.index: s.round for s in (*statuses, *(answer.status for answer in result.answers))}
+    # Otherwise the workers that answered may be cut off, with an outdated log.
+    if 2 * len(rounds) > len(addresses):
+        for member in (
+            m for status in statuses if status.round is not None for m in status.members
+        ):
+            if member.index not in addresses:
+                rounds[member.index] = max(rounds.get(member.index) or 0, member.round)
+    view = select_view(statuses, cluster)
+    lacks_quorum = view is not None and view.term.wait_reason == "quorum"
+    for index, worker in workers.items():
+        if index in addresses or worker.state != "unreachable":
+            worker.round = rounds.get(index)
+        # Without a quorum, no new entry shows who has left.
+        if index in result.refused_indexes and lacks_quorum:
+            worker.state = "unreachable"
 
 
 def _merge_recovering_states(
@@ -191,18 +226,6 @@ def _merge_recovering_states(
             worker.state = "recovering"
 
 
-def _merge_restrictions(
-    workers: dict[int, WorkerSummary], statuses: Sequence[WorkerStatus]
-) -> None:
-    """Take the typical answer, because the worker that gave the view may be the liar."""
-    answers: dict[int, list[MemberStatus]] = defaultdict(list)
-    for member in (member for status in statuses for member in status.members):
-        answers[member.index].append(member)
-    for index in workers.keys() & answers.keys():
-        worker, members = workers[index], answers[index]
-        worker.effective_weight = statistics.median(m.effective_weight for m in members)
-
-
 def _add_local_processes(
     workers: dict[int, WorkerSummary], cluster: Cluster, run: RunDirectory, *, has_view: bool
 ) -> None:
@@ -210,7 +233,7 @@ def _add_local_processes(
     for index, worker in workers.items():
         worker.pid = run.process_table.find_pid(index)
         row = run.process_table.rows[index].copy()
-        worker.round = max(worker.round, int(row["round"]))
+        worker.round = int(row["round"])
         if worker.pid is None or not row["is_active"]:
             progress = read_progress(run.get_state_directory(index))
             worker.round, worker.loss = max(worker.round, progress.round), progress.loss or None
@@ -222,54 +245,3 @@ def _add_local_processes(
             worker.state = "unreachable"
         elif not has_view or worker.state == "recovering":
             worker.state = "training"
-
-
-def _merge_reported_rounds(workers: dict[int, WorkerSummary], directory: Path, job_id: str) -> None:
-    """A read-only kit or a full disk must not prevent the report, and keeps its earlier record."""
-    path, fallback_path = directory / _REPORTED_ROUNDS_FILE_NAME, _get_fallback_path(job_id)
-    if fallback_path and os.path.exists(fallback_path):
-        _apply_reported_rounds(workers, fallback_path, job_id)
-    try:
-        _update_reported_rounds(workers, path, job_id)
-    except OSError as error:
-        _apply_reported_rounds(workers, path, job_id)
-        _logger.warning("cannot write %s, so a later report may show lower rounds: %s", path, error)
-        if fallback_path:
-            with suppress(OSError):
-                fallback_path.parent.mkdir(parents=True, exist_ok=True)
-                _update_reported_rounds(workers, fallback_path, job_id)
-
-
-def _get_fallback_path(job_id: str) -> Path | None:
-    """Return the user's own record of the job, or None without a home directory."""
-    directory = Path(os.environ.get("XDG_STATE_HOME") or os.path.expanduser("~/.local/state"))
-    path = directory / "gradmesh" / f"{job_id}-{_REPORTED_ROUNDS_FILE_NAME}"
-    return path if path.is_absolute() else None
-
-
-def _update_reported_rounds(workers: dict[int, WorkerSummary], path: Path, job_id: str) -> None:
-    with path.with_suffix(".lock").open("ab") as lock_file:
-        fcntl.flock(lock_file, fcntl.LOCK_EX)
-        previous = _apply_reported_rounds(workers, path, job_id)
-        rounds = previous | {index: worker.round for index, worker in workers.items()}
-        if rounds != previous:
-            write_atomically(
-                path, msgspec.json.encode(_ReportedRounds(job_id=job_id, rounds=rounds))
-            )
-
-
-def _apply_reported_rounds(
-    workers: dict[int, WorkerSummary], path: Path, job_id: str
-) -> dict[int, int]:
-    """Raise the rounds of `workers` to those in `path`, and return the latter."""
-    try:
-        reported = msgspec.json.decode(path.read_bytes(), type=_ReportedRounds)
-    except FileNotFoundError:
-        return {}
-    except (OSError, ValueError) as error:
-        _logger.warning("cannot read %s, so rounds may be below an earlier report: %s", path, error)
-        return {}
-    previous = reported.rounds if reported.job_id == job_id else {}
-    for index, worker in workers.items():
-        worker.round = max(worker.round, previous.get(index, 0))
-    return previous

@@ -119,8 +119,8 @@ def _stop_run(run: RunDirectory) -> int:
         time.sleep(_POLL_SECONDS)
     if is_directory_locked(run.path):
         raise GradmeshError(
-            f"the `gradmesh train` of {run.path} has not stopped; it may be suspended or of an "
-            "earlier release, so end it with Ctrl-C or SIGTERM"
+            f"the `gradmesh train` of {run.path} has not stopped; it may be suspended, "
+            "so end it with Ctrl-C or SIGTERM"
         )
     stop_processes(find_pids)
     return worker_count

@@ -3,6 +3,7 @@
 import math
 import os
 from contextlib import suppress
+from itertools import takewhile
 from pathlib import Path
 from typing import Literal
 
@@ -106,6 +107,16 @@ class FileHistory:
             for change in self._changes
             for version in change.added
         }
+
+    def has_removed_files(self, steps: range) -> bool:
+        """Return whether one of `steps` lacks a file of the step before. A file may have grown."""
+        for change in takewhile(lambda c: c.step_index >= steps.start, reversed(self._changes)):
+            sizes = {version.name: version.size for version in change.added}
+            if change.step_index in steps and any(
+                sizes.get(v.name, 0) < v.size for v in change.removed
+            ):
+                return True
+        return False
 
     def find_unchanged_steps(self, step_index: int) -> range:
         """Return the steps around `step_index` that have the same files."""

@@ -56,6 +56,19 @@ class KeyCounter:
         return KeyCounts(modulus, summarize_by(self._hashes % np.uint64(modulus)), by_digest)
 
 
+def list_bucket_counts(
+    feature: CategoricalFeature, counts: KeyCounts, version: EncodingVersion
+) -> list[tuple[int, int]]:
+    """Return the bucket and the row count of each counted key."""
+    if feature.key_digests:
+        digests = np.fromiter(counts.by_digest, np.int64)
+        known_buckets = keys.find_buckets(digests, feature.key_digests, version).tolist()
+        return list(zip(known_buckets, counts.by_digest.values(), strict=True))
+    if counts.modulus % feature.bucket_count == 0:
+        return [(key % feature.bucket_count, n) for key, n in counts.by_residue.items()]
+    return []
+
+
 def estimate_frequencies(
     feature: CategoricalFeature,
     shards: Sequence[KeyCounts],
@@ -69,14 +82,7 @@ def estimate_frequencies(
     """
     frequencies: dict[int, float] = {}
     for counts, weight in zip(shards, row_weights, strict=True):
-        pairs = []
-        if feature.key_digests:
-            digests = np.fromiter(counts.by_digest, np.int64)
-            known_buckets = keys.find_buckets(digests, feature.key_digests, version).tolist()
-            pairs = list(zip(known_buckets, counts.by_digest.values(), strict=True))
-        elif counts.modulus % feature.bucket_count == 0:
-            pairs = [(key % feature.bucket_count, n) for key, n in counts.by_residue.items()]
-        for bucket, count in pairs:
+        for bucket, count in list_bucket_counts(feature, counts, version):
             frequencies[bucket] = frequencies.get(bucket, 0.0) + weight * count
     base = max(0.0, 1 - sum(frequencies.values())) / feature.bucket_count
     buckets = range(feature.bucket_count) if base >= _MIN_FREQUENCY else sorted(frequencies)

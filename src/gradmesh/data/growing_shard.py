@@ -114,6 +114,9 @@ class GrowingShard:
         assert self._latest_selection is not None
         return self._latest_selection.sampler
 
+    def has_removed_files(self, steps: range) -> bool:
+        return self._history.has_removed_files(steps)
+
     def read_batch(self, step_index: int) -> Batch:
         self._step_index = step_index
         if self._replay_steps is None:

@@ -32,13 +32,6 @@ def sum_squares(values: FloatVector) -> float:
     return _native.sum_squares(np.ascontiguousarray(values))
 
 
-def blend_vectors(
-    output: FloatVector, first: FloatVector, second: FloatVector, weight: float
-) -> None:
-    """Store `first + weight * (second - first)`, with 0 in place of what would become subnormal."""
-    _native.blend_vectors(output, first, second, weight)
-
-
 def _convert_operand(matrix: FloatVector) -> tuple[FloatVector, bool]:
     is_transposed = not matrix.flags.c_contiguous and matrix.flags.f_contiguous
     return np.ascontiguousarray(matrix.T if is_transposed else matrix, np.float32), is_transposed

@@ -12,7 +12,7 @@ import numpy as np
 
 from gradmesh.arrays import BLOCK_SIZE as BLOCK_SIZE
 from gradmesh.arrays import Buffer, FixedVector, FloatVector
-from gradmesh.buffers import MIN_POOLED_BYTES, allocate_bytes, allocate_like
+from gradmesh.buffers import MIN_POOLED_BYTES, allocate_bytes
 from gradmesh.kernels import _native
 
 FIXED_POINT_SCALE = 2.0**36
@@ -82,10 +82,3 @@ def decode_share(share: Buffer, size: int) -> FixedVector:
 
 def count_share_bytes(size: int, mantissa_bits: int) -> int:
     return 1 + size // BLOCK_SIZE + size * mantissa_bits // 8
-
-
-def convert_balance(balance: FixedVector, gradient: FloatVector) -> FloatVector:
-    """Return `balance` in gradient units, with the type and size of `gradient`."""
-    output = allocate_like(gradient)
-    _native.convert_balance(output, balance)
-    return output

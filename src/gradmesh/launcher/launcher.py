@@ -7,10 +7,7 @@ import time
 from collections.abc import Collection
 from dataclasses import dataclass
 
-from gradmesh.client.cluster import open_cluster
-from gradmesh.client.members import waive_workers
 from gradmesh.client.process_table import NO_EXIT_CODE, is_process_suspended
-from gradmesh.client.removals import find_unwaived_workers
 from gradmesh.client.states import read_progress
 from gradmesh.client.stop import send_signal
 from gradmesh.errors import DivergenceError, GradmeshError, InputError
@@ -34,7 +31,10 @@ class RunStoppedError(GradmeshError):
 
 @dataclass(frozen=True)
 class RunProgress:
-    """`round` is the median and `loss` the mean training loss of the workers that train."""
+    """`round` is the highest published round, and `total_rounds` includes the repeated ones.
+
+    `loss` is the mean training loss of the workers that train.
+    """
 
     round: int
     total_rounds: int
@@ -107,7 +107,7 @@ class Launcher:
         self._job = kit.manifest.job
         self._membership = kit.create_membership()
         self._restarts: dict[int, _Restart] = {}
-        self._finished_count = 0
+        self._finished_count = self._max_round = 0
         self._finish_deadline = math.inf
 
     def run(self) -> None:
@@ -116,7 +116,6 @@ class Launcher:
             self._adopt_workers()
             if self._rows["is_finished"][self._list_honest_workers()].all():
                 return
-            self._waive_former_members()
             self._injector.attach(self._processes, self._listener)
             if not self._restarts and not self._is_job_over():
                 self._start_workers_together()
@@ -152,22 +151,9 @@ class Launcher:
                 progress = read_progress(self._run.get_state_directory(index))
                 self._run.process_table.clear_row(index)
                 row["is_finished"], row["position"] = progress.is_finished, progress.position
+                row["round"] = max(row["round"], progress.round)
         if self._restarts:
             self._listener.show_event(f"adopted {len(self._restarts)} running workers")
-
-    def _waive_former_members(self) -> None:
-        """A former member is never started, and removals of releases up to 0.4.0 have no waiver."""
-        if self._rows["is_finished"][list(self._membership.members)].any():
-            return
-        indexes, has_copy = find_unwaived_workers(open_cluster(self._run.path))
-        if indexes and has_copy:
-            waive_workers(self._run.path, indexes)
-        elif indexes:
-            self._listener.show_event(
-                f"the run may wait for the removed workers {indexes}, whose logs have rounds that "
-                "no member has. To discard those rounds, run "
-                f"`gradmesh members waive {self._run.path} {' '.join(map(str, indexes))}`"
-            )
 
     def _start_workers_together(self) -> None:
         """Hold the workers back until all have loaded their shards.
@@ -191,9 +177,11 @@ class Launcher:
 
     def _check_stop_request(self) -> None:
         if self._run.process_table.header["is_stop_requested"]:
+            self._processes.stop_workers(range(self._membership.index_count))
+            progress = self._measure_progress()
             raise RunStoppedError(
-                f"stopped at round {self._measure_progress().round} of "
-                f"{self._job.training.rounds}; the same command resumes the run"
+                f"stopped at round {progress.round} of "
+                f"{progress.total_rounds}; the same command resumes the run"
             )
 
     def _follow_amendments(self) -> None:
@@ -260,9 +248,13 @@ class Launcher:
     def _measure_progress(self) -> RunProgress:
         rows = self._rows[list(self._membership.members)]
         losses = rows["loss"][rows["is_active"]].tolist()
+        newest = rows[rows["round"].argmax()]
+        round_number, position = int(newest["round"]), int(newest["position"])
+        # A removed worker may have published the highest round.
+        self._max_round = max(self._max_round, round_number)
         return RunProgress(
-            round=min(statistics.median_high(rows["position"].tolist()), self._job.training.rounds),
-            total_rounds=self._job.training.rounds,
+            round=self._max_round,
+            total_rounds=self._max_round + self._job.training.rounds - position,
             loss=statistics.fmean(losses) if losses else None,
             running_count=len(losses),
             worker_count=len(rows),

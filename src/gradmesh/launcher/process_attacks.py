@@ -1,4 +1,4 @@
-"""Replaces the core of a real worker process by an attacker's."""
+"""Replaces the node of a real worker process by an attacker's."""
 
 import dataclasses
 from functools import partial
@@ -16,12 +16,12 @@ from gradmesh.worker.components import WorkerComponents
 def install_attacker_core(
     components: WorkerComponents, schedule: FollowedSchedule, run: RunDirectory
 ) -> WorkerComponents:
-    """Call this before `components.core` has handled any event."""
+    """Call this before `components.node` has handled any event."""
     manifest, job_directory = components.kit.manifest, Path(run.read_record().job_directory)
     create_source = partial(create_job_source, manifest, job_directory, run.find_shard)
-    core_type = partial(AttackerCore, Coalition(schedule.get_current, create_source))
-    core = components.create_core(core_type, components.core.committer.durable)
+    node_type = partial(AttackerCore, Coalition(schedule.get_current, create_source))
+    node = components.create_node(node_type)
     recorder = HistoryRecorder(
-        run.get_state_directory(components.index), manifest.job_id, partial(create_status, core)
+        run.get_state_directory(components.index), manifest.job_id, partial(create_status, node)
     )
-    return dataclasses.replace(components, core=core, history_recorder=recorder)
+    return dataclasses.replace(components, node=node, history_recorder=recorder)

@@ -5,9 +5,12 @@ import shutil
 from contextlib import closing, suppress
 from pathlib import Path
 
-from gradmesh.storage.disk import DirectoryDisk, DirectoryReader
-from gradmesh.storage.log import CommitLog, read_records
-from gradmesh.storage.segments import CorruptLogError, get_file_name, read_live_segment
+from gradmesh.storage.disk import DirectoryReader
+from gradmesh.storage.segments import (
+    HEADER_BYTES,
+    scan_log,
+)
+from gradmesh.storage.snapshot import DirectorySnapshot
 
 
 def erase_directory(directory: Path) -> None:
@@ -16,19 +19,22 @@ def erase_directory(directory: Path) -> None:
 
 
 def copy_log(directory: Path, destination: Path) -> None:
-    """Replace `destination` with the log of `directory`, whose worker may be running."""
+    """Replace `destination` with the store of `directory`, whose worker may be running."""
     erase_directory(destination)
-    with closing(CommitLog(DirectoryDisk(destination))) as log, suppress(CorruptLogError):
-        log.recover()
-        for index, record in enumerate(read_records(directory)):
-            (log.append if index else log.write_checkpoint)(record)
+    destination.mkdir(parents=True)
+    with closing(DirectorySnapshot(directory)) as snapshot:
+        for name in snapshot.list_names():
+            # The header of a segment must not be newer than its records.
+            header = snapshot.read(name, 0, HEADER_BYTES)
+            content = snapshot.read(name, HEADER_BYTES, snapshot.get_size(name))
+            (destination / name).write_bytes(header + content)
 
 
 def corrupt_log(directory: Path, rng: random.Random) -> None:
     """Flip one bit of the durable part of the log."""
-    with suppress(CorruptLogError):
-        if segment := read_live_segment(DirectoryReader(directory)):
-            path = directory / get_file_name(segment.end.epoch)
-            content = bytearray(path.read_bytes())
-            content[rng.randrange(segment.synced_offset)] ^= 1 << rng.randrange(8)
-            path.write_bytes(content)
+    if segments := scan_log(DirectoryReader(directory)).segments:
+        segment = rng.choice(segments)
+        path = directory / segment.name
+        content = bytearray(path.read_bytes())
+        content[rng.randrange(segment.synced_offset)] ^= 1 << rng.randrange(8)
+        path.write_bytes(content)

@@ -17,7 +17,6 @@ from gradmesh.data.shards import find_shards
 from gradmesh.errors import GradmeshError, InputError, prefix_errors
 from gradmesh.job import Job, load_job
 from gradmesh.launcher.launcher import FaultInjector, LaunchListener
-from gradmesh.launcher.process_attacks import install_attacker_core
 from gradmesh.launcher.process_disks import copy_log, corrupt_log, erase_directory
 from gradmesh.launcher.process_worker import (
     FaultyDriver,
@@ -94,6 +93,8 @@ class ProcessFaultInjector(FaultInjector):
     def create_driver(self, components: WorkerComponents) -> WorkerDriver:
         schedule = self._follow_schedule()
         if components.index in self.attacker_indexes:
+            from gradmesh.launcher.process_attacks import install_attacker_core
+
             components = install_attacker_core(components, schedule, self._run)
         return FaultyDriver(components, schedule)
 

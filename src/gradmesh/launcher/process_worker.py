@@ -119,7 +119,7 @@ class FaultyDriver(WorkerDriver):
     def run_computation(self, action: Compute[Any]) -> Any:
         started_at = time.monotonic()
         result = super().run_computation(action)
-        if action.queue == "gradients" and (speed := self._speed) < 1:
+        if action.step_count and (speed := self._speed) < 1:
             time.sleep((time.monotonic() - started_at) * (1 / speed - 1))
         return result
 

@@ -7,9 +7,8 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from gradmesh.client.report import JobReport, create_report, evaluate_holdout
+from gradmesh.client.report import JobReport, create_run_report, evaluate_holdout
 from gradmesh.client.run_directory import RunDirectory
-from gradmesh.client.states import read_durable_states, read_findings
 from gradmesh.launcher.launcher import Launcher, LaunchListener
 from gradmesh.launcher.process_faults import create_fault_injector
 from gradmesh.launcher.processes import WorkerProcesses
@@ -56,8 +55,7 @@ def train_job(
         with _stop_on_signals(run):
             Launcher(processes, injector, listener or LaunchListener()).run()
         kit = load_kit(run.kits_directory)
-        states, membership = read_durable_states(run, kit)
-        report, trained = create_report(states, membership, read_findings(run, states))
+        report, trained = create_run_report(run, kit)
         save_trained_model(run.model_path, kit.manifest, trained)
     if job.data.holdout is None:
         return report

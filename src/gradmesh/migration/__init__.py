@@ -1,1 +1,1 @@
-"""Reads what the gossip engine of releases 0.1.0 to 0.3.0 stored. See journal/migration.md."""
+"""Reads what releases 0.1.0 to 0.5.0 stored. See journal/start-checkpoints.md."""

@@ -4,7 +4,7 @@ import math
 import statistics
 import time
 from collections import defaultdict
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Collection, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
@@ -45,6 +45,8 @@ class HistoryRecorder:
     def record_if_due(self, reported_round: int | None) -> None:
         if (reported_round or 0) >= self._due_round:
             self._record_status(self._get_status())
+
+    def write_if_due(self) -> None:
         if time.monotonic() - self._written_at >= _WRITE_INTERVAL_SECONDS:
             self.write_history()
 
@@ -69,7 +71,7 @@ class HistoryRecorder:
         members = status.members
         interval = compute_observation_rounds(len(members))
         self._due_round = (status.round // interval + 1) * interval
-        self._participation.add_observation(members)
+        self._participation.add_observation(members, status.term.slow_workers)
         sample = Sample(
             round=max(status.round, self._samples[-1].round if self._samples else 0),
             time=time.time(),
@@ -89,14 +91,16 @@ class _Counts:
 
 
 class ParticipationMeter:
-    """Compares each member's totals with the job's rounds. A slow or absent worker has fewer."""
+    """Measures the part of the rounds in which each member had a new total, and was not slow."""
 
     def __init__(self, stored_fractions: dict[int, float]) -> None:
         self._stored_fractions = stored_fractions
         self._previous: dict[int, tuple[int, int]] = {}
         self._counts: dict[int, _Counts] = defaultdict(_Counts)
 
-    def add_observation(self, members: Sequence[MemberStatus]) -> None:
+    def add_observation(
+        self, members: Sequence[MemberStatus], slow_workers: Collection[int] = ()
+    ) -> None:
         round_count, commit_counts = 0, {}
         for member in members:
             if member.state == "finished":
@@ -112,7 +116,9 @@ class ParticipationMeter:
             decay = math.exp(-round_count / _PARTICIPATION_HORIZON_ROUNDS)
             for index, commit_count in commit_counts.items():
                 counts = self._counts[index]
-                counts.commit_count = decay * counts.commit_count + commit_count
+                counts.commit_count = decay * counts.commit_count + commit_count * (
+                    index not in slow_workers
+                )
                 counts.round_count = decay * counts.round_count + round_count
 
     def get_fractions(self) -> dict[int, float]:

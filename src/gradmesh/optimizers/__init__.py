@@ -1,5 +1,5 @@
-"""The optimizers that the leading root applies to the mean gradient of a round."""
+"""The built-in optimizers, which every worker applies to the mean gradient of a round."""
 
-from gradmesh.optimizers.root import compute_width_factor, create_root_optimizer
+from gradmesh.optimizers.optimizer import Optimizer, compute_width_factor
 
-__all__ = ["compute_width_factor", "create_root_optimizer"]
+__all__ = ["Optimizer", "compute_width_factor"]

@@ -14,18 +14,11 @@ class ModelAverager:
     def __init__(self, parameter_count: int) -> None:
         self.arrays: list[FloatVector] = [np.zeros(n, np.float32) for n in (parameter_count, 1)]
 
-    def clear_window(self) -> None:
-        for array in self.arrays:
-            array[:] = 0
-
     def adjust_step(self, step: FloatVector, position: int, window_rounds: int) -> None:
         weighted_steps, step_count = self.arrays
-        if step_count > position % window_rounds:
-            # A new leader has loaded the state of an earlier window.
-            self.clear_window()
         # Each step is absent from the models of the window that precede it.
         weighted_steps += step_count * step
         step_count += 1
         if (position + 1) % window_rounds == 0:
             step -= weighted_steps / step_count
-            self.clear_window()
+            weighted_steps[:] = step_count[:] = 0

@@ -19,7 +19,7 @@ class StepSettings(NamedTuple):
     """The scalars of one step. The decays include the bias correction.
 
     Attributes:
-        step_count: 1 in the first step after a start without state.
+        step_count: 1 in the first step.
         phase: Rises with `step_count`, and differs between arrays. Periodic work depends on it,
             so that all steps take about the same time.
         floor_range: The limits of the floor of Adam's divisor. Without a floor, the
@@ -36,11 +36,11 @@ class StepSettings(NamedTuple):
 
 
 class UpdateRule(Protocol):
-    """`arrays` is its whole state, in float32. The first one is the momentum."""
+    """`arrays` is its whole state, in float32."""
 
     arrays: list[FloatVector]
 
-    def __init__(self, shape: tuple[int, ...], mean_square: float) -> None: ...
+    def __init__(self, shape: tuple[int, ...]) -> None: ...
 
     def compute_step(self, gradient: FloatVector, settings: StepSettings) -> FloatVector: ...
 
@@ -53,13 +53,9 @@ def compute_power(base: float, exponent: int) -> float:
     return result
 
 
-def compute_unbiased_decay(decay: float, step_count: int, initial_weight: float = 0.0) -> float:
-    """Return the decay that keeps a bias-corrected moving average bias-corrected.
-
-    Args:
-        initial_weight: That of the average's initial value, from 0 to 1.
-    """
-    return 1 - (1 - decay) / (1 - (1 - initial_weight) * compute_power(decay, step_count))
+def compute_unbiased_decay(decay: float, step_count: int) -> float:
+    """Return the decay that keeps a bias-corrected moving average bias-corrected."""
+    return 1 - (1 - decay) / (1 - compute_power(decay, step_count))
 
 
 def flush_small_values(rule: UpdateRule, phase: int) -> None:
@@ -70,7 +66,7 @@ def flush_small_values(rule: UpdateRule, phase: int) -> None:
 
 
 class Momentum:
-    def __init__(self, shape: tuple[int, ...], mean_square: float) -> None:
+    def __init__(self, shape: tuple[int, ...]) -> None:
         self.arrays: list[FloatVector] = [np.zeros(shape, np.float32)]
 
     def compute_step(self, gradient: FloatVector, settings: StepSettings) -> FloatVector:
@@ -80,8 +76,8 @@ class Momentum:
 
 
 class Adam:
-    def __init__(self, shape: tuple[int, ...], mean_square: float) -> None:
-        self.arrays: list[FloatVector] = [np.full(shape, x, np.float32) for x in (0, mean_square)]
+    def __init__(self, shape: tuple[int, ...]) -> None:
+        self.arrays: list[FloatVector] = [np.zeros(shape, np.float32) for _ in range(2)]
 
     def compute_step(self, gradient: FloatVector, settings: StepSettings) -> FloatVector:
         step, (first, second) = np.zeros_like(gradient), self.arrays
@@ -119,16 +115,3 @@ class TableAdam(Adam):
         step, direction = np.zeros_like(gradient), gradient / (divisor + settings.epsilon)
         apply_momentum(step, first, direction, settings.first_decay, -settings.rate)
         return step
-
-
-class ClippedAdam(Adam):
-    """Adam whose steps without momentum, which end a job, are at most the rate.
-
-    After `k` gradients that are exactly zero, as a converged value's rounded ones are, Adam's next
-    step is `sqrt(k)` times the rate. Earlier steps are not clipped, because later ones can undo
-    them, and a clip underweights rare large gradients.
-    """
-
-    def compute_step(self, gradient: FloatVector, settings: StepSettings) -> FloatVector:
-        step = super().compute_step(gradient, settings)
-        return step if settings.first_decay else step.clip(-settings.rate, settings.rate, out=step)

@@ -18,19 +18,13 @@ _SOAP_RATE_AT_ONE_ROUND = 3.0
 # Averaging the models between two validations halves the distance that they move.
 _AVERAGING_RATE_FACTOR = 2
 DEFAULT_SOAP_MOMENTUM = 0.7
+_MAX_SAMPLE_COUNT = 128
 
 
 def compute_default_soap_rate(config: TrainingConfig) -> float:
     factor = _AVERAGING_RATE_FACTOR if config.early_stopping else 1
     rate = factor * _SOAP_RATE_AT_ONE_ROUND / math.sqrt(config.rounds)
     return min(_DEFAULT_LEARNING_RATES["soap"], rate)
-
-
-def has_default_optimizer(config: TrainingConfig) -> bool:
-    """Return whether the optimizer has the default rule, rate, momentum and schedule."""
-    names = config.optimizer, config.schedule, config.width_scaling
-    defaults = compute_default_soap_rate(config), DEFAULT_SOAP_MOMENTUM
-    return names == ("soap", "linear", True) and (config.learning_rate, config.momentum) == defaults
 
 
 def compute_learning_rate(config: TrainingConfig, schedule_round: int) -> float:
@@ -56,6 +50,13 @@ def compute_schedule_factor(config: TrainingConfig, schedule_round: int) -> floa
         "cosine": sine * sine,
     }
     return warmup * decays[config.schedule]
+
+
+def sample_schedule_factors(config: TrainingConfig) -> tuple[float, ...]:
+    """Return `ProtocolSettings.rate_factors`: the factor in the middle of each part."""
+    count = min(config.rounds, _MAX_SAMPLE_COUNT)
+    rounds = ((2 * index + 1) * config.rounds // (2 * count) for index in range(count))
+    return tuple(compute_schedule_factor(config, schedule_round) for schedule_round in rounds)
 
 
 def _compute_sine(angle: float) -> float:

@@ -12,7 +12,7 @@ from gradmesh.optimizers.moments import Adam, StepSettings
 _MAX_TILE_SIZE = 128
 # Up to this ratio of its sides, a tile's bases have at most 6 values for each parameter.
 _MAX_ASPECT_RATIO = 5
-# A small model may have this many more. The state then stays within `compute_max_state_bytes`.
+# A small model may have this many more.
 _SPARE_BASIS_VALUES = 1 << 23
 _REFRESH_INTERVAL_STEPS = 8
 _INITIAL_REFRESH_COUNT = 3
@@ -33,8 +33,8 @@ class Soap:
 
     max_aspect_ratio = _MAX_TILE_SIZE
 
-    def __init__(self, shape: tuple[int, ...], mean_square: float) -> None:
-        self._adam = Adam(shape, mean_square)
+    def __init__(self, shape: tuple[int, ...]) -> None:
+        self._adam = Adam(shape)
         self._bases: dict[int, FloatVector] = {
             axis: np.eye(size, dtype=np.float32)
             for axis, size in enumerate(shape)
@@ -74,7 +74,7 @@ class CompactSoap(Soap):
 
 
 def select_soap_rule(shapes: Iterable[tuple[int, int]], parameter_count: int) -> type[Soap]:
-    """Return `Soap`, which converges faster, if a handover can carry its state for `shapes`."""
+    """Return `Soap`, which converges faster, unless its state for `shapes` is too large."""
     tiles = (tile for shape in shapes for tile in split_tiles(np.broadcast_to(0.0, shape)))
     value_count = sum(size * size for tile in tiles for size in tile.shape)
     max_value_count = (_MAX_ASPECT_RATIO + 1) * parameter_count + _SPARE_BASIS_VALUES

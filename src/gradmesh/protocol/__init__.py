@@ -1,50 +1,8 @@
 """The worker state machine. It imports no socket, file, clock or global random source."""
 
-from gradmesh.protocol.actions import Compute, Log, Persist, QueueName, Send
-from gradmesh.protocol.core import WorkerCore
-from gradmesh.protocol.exchange.blocks import MIN_SUM_BITS, check_share, compute_dither
-from gradmesh.protocol.exchange.contributor import ComputedTotals
-from gradmesh.protocol.exchange.prior_rates import add_prior_rates
-from gradmesh.protocol.exchange.rebasing import BufferGradient
-from gradmesh.protocol.exchange.root_state import (
-    check_state_size,
-    extract_optimizer_state,
-    has_handovers,
-)
-from gradmesh.protocol.exchange.stopping import restore_best_version
-from gradmesh.protocol.exchange.summing import is_conserved, merge_pushes, sum_shares
-from gradmesh.protocol.exchange.tally import (
-    WEIGHT_TOLERANCE,
-)
-from gradmesh.protocol.exchange.totals import (
-    EncodedTotal,
-    Entry,
-    Push,
-    RootInput,
-)
-from gradmesh.protocol.exchange.trees import TreePlan
-from gradmesh.protocol.exchange.versions import Version
-from gradmesh.protocol.exchange.weights import (
-    WeightSummary,
-    add_late_changes,
-    clear_stale_empty_flags,
-    summarize_version,
-    summarize_weights,
-)
-from gradmesh.protocol.imports import import_model, select_typical_state
-from gradmesh.protocol.learning import (
-    ExactStepOptimizer,
-    Gradient,
-    GradientSource,
-    GradientTask,
-    RootOptimizer,
-    get_block_shapes,
-    has_moments,
-)
-from gradmesh.protocol.membership.certificates import FinalCertificate
-from gradmesh.protocol.membership.control import TICKS_PER_TIMEOUT
-from gradmesh.protocol.membership.members import (
-    MAX_WORKER_COUNT,
+from gradmesh.protocol.consensus.certificates import Verifier
+from gradmesh.protocol.consensus.log import read_entry
+from gradmesh.protocol.consensus.members import (
     Amendment,
     AmendmentAction,
     AmendmentConflictError,
@@ -52,19 +10,91 @@ from gradmesh.protocol.membership.members import (
     Membership,
     Site,
 )
-from gradmesh.protocol.membership.roster import (
+from gradmesh.protocol.consensus.roster import (
     MEMBERS_PER_ATTACKER,
-    TERMS_PER_VERSION,
     Roster,
+    Rosters,
     count_attackers,
-    create_mask,
     is_quorum_of,
-    list_term_members,
 )
-from gradmesh.protocol.messages import compute_max_message_bytes, decode_message, encode_message
-from gradmesh.protocol.records import Committer, DurableState, create_state, recover_state
+from gradmesh.protocol.node import TICKS_PER_TIMEOUT, Node
+from gradmesh.protocol.overlay.trees import TreePlan
+from gradmesh.protocol.progress.job_state import (
+    JobState,
+    StoredEntry,
+    decode_job_state,
+    encode_job_state,
+)
+from gradmesh.protocol.progress.ledger import Ledger, resume_ledger
+from gradmesh.protocol.progress.replica import replay_log
+from gradmesh.protocol.progress.schedule import sum_remaining_factors
+from gradmesh.protocol.progress.stored_state import (
+    StoredState,
+    create_stored_state,
+    read_stored_state,
+)
+from gradmesh.protocol.progress.weights import (
+    WeightSummary,
+    list_member_statuses,
+    summarize_weights,
+)
+from gradmesh.protocol.reduce.clip_state import ClipState
+from gradmesh.protocol.reduce.replay import is_input_conserved, replay_total
 from gradmesh.protocol.reporting import create_status
-from gradmesh.protocol.settings import (
+from gradmesh.protocol.wire.actions import Compute, Log, QueueName, Send
+from gradmesh.protocol.wire.checkpoints import (
+    Checkpoint,
+    decode_checkpoint,
+    read_checkpoint,
+    write_checkpoint,
+)
+from gradmesh.protocol.wire.entries import (
+    TERMS_PER_VERSION,
+    CheckpointId,
+    Entry,
+    EntryId,
+    Header,
+    Hyperparameters,
+    RoundSum,
+    SignedHeader,
+    Validation,
+)
+from gradmesh.protocol.wire.learning import (
+    Gradient,
+    GradientTask,
+    Learner,
+    LearnerState,
+    ReferenceModel,
+    Step,
+)
+from gradmesh.protocol.wire.masks import (
+    MAX_WORKER_COUNT,
+    create_mask,
+    decode_mask,
+    encode_mask,
+    list_indexes,
+)
+from gradmesh.protocol.wire.messages import (
+    Entries,
+    Message,
+    Packet,
+    Stripe,
+    compute_max_packet_bytes,
+    decode_packet,
+    encode_packet,
+)
+from gradmesh.protocol.wire.plans import RoundPlan
+from gradmesh.protocol.wire.pushes import Contribution, Push, RoundInput, Total, Vote
+from gradmesh.protocol.wire.records import (
+    HardState,
+    Location,
+    LogCondition,
+    Owner,
+    Record,
+    Store,
+    decode_record,
+)
+from gradmesh.protocol.wire.settings import (
     MAX_ALLOWANCE,
     Counter,
     InfluenceConfig,
@@ -73,108 +103,125 @@ from gradmesh.protocol.settings import (
     TensorProfile,
     TrackingConfig,
 )
-from gradmesh.protocol.signatures import SIGNATURE_SIZE, Signer, compute_digest, has_valid_signature
-from gradmesh.protocol.status import (
+from gradmesh.protocol.wire.signatures import SIGNATURE_SIZE, Signer, compute_digest
+from gradmesh.protocol.wire.status import (
     LIMITED_WEIGHT,
     AuditVerdict,
+    CheckpointStatus,
     Finding,
     FindingKind,
     MemberStatus,
-    SignedFinding,
     TermStatus,
     Verdict,
     WaitReason,
     WorkerStateName,
     WorkerStatus,
 )
-from gradmesh.protocol.stored_states import StateVerifier
+from gradmesh.protocol.wire.vectors import Vector
 
 __all__ = [
     "LIMITED_WEIGHT",
     "MAX_ALLOWANCE",
     "MAX_WORKER_COUNT",
     "MEMBERS_PER_ATTACKER",
-    "MIN_SUM_BITS",
     "SIGNATURE_SIZE",
     "TERMS_PER_VERSION",
     "TICKS_PER_TIMEOUT",
-    "WEIGHT_TOLERANCE",
     "Amendment",
     "AmendmentAction",
     "AmendmentConflictError",
     "AuditVerdict",
-    "BufferGradient",
-    "Committer",
+    "Checkpoint",
+    "CheckpointId",
+    "CheckpointStatus",
+    "ClipState",
     "Compute",
-    "ComputedTotals",
+    "Contribution",
     "Counter",
-    "DurableState",
-    "EncodedTotal",
+    "Entries",
     "Entry",
-    "ExactStepOptimizer",
-    "FinalCertificate",
+    "EntryId",
     "Finding",
     "FindingKind",
     "Gradient",
-    "GradientSource",
     "GradientTask",
+    "HardState",
+    "Header",
+    "Hyperparameters",
     "InfluenceConfig",
+    "JobState",
+    "Learner",
+    "LearnerState",
+    "Ledger",
+    "Location",
     "Log",
+    "LogCondition",
     "Member",
     "MemberStatus",
     "Membership",
+    "Message",
     "NetworkConfig",
-    "Persist",
+    "Node",
+    "Owner",
+    "Packet",
     "ProtocolSettings",
     "Push",
     "QueueName",
-    "RootInput",
-    "RootOptimizer",
+    "Record",
+    "ReferenceModel",
     "Roster",
+    "Rosters",
+    "RoundInput",
+    "RoundPlan",
+    "RoundSum",
     "Send",
-    "SignedFinding",
+    "SignedHeader",
     "Signer",
     "Site",
-    "StateVerifier",
+    "Step",
+    "Store",
+    "StoredEntry",
+    "StoredState",
+    "Stripe",
     "TensorProfile",
     "TermStatus",
+    "Total",
     "TrackingConfig",
     "TreePlan",
+    "Validation",
+    "Vector",
     "Verdict",
-    "Version",
+    "Verifier",
+    "Vote",
     "WaitReason",
     "WeightSummary",
-    "WorkerCore",
     "WorkerStateName",
     "WorkerStatus",
-    "add_late_changes",
-    "add_prior_rates",
-    "check_share",
-    "check_state_size",
-    "clear_stale_empty_flags",
     "compute_digest",
-    "compute_dither",
-    "compute_max_message_bytes",
+    "compute_max_packet_bytes",
     "count_attackers",
     "create_mask",
-    "create_state",
     "create_status",
-    "decode_message",
-    "encode_message",
-    "extract_optimizer_state",
-    "get_block_shapes",
-    "has_handovers",
-    "has_moments",
-    "has_valid_signature",
-    "import_model",
-    "is_conserved",
+    "create_stored_state",
+    "decode_checkpoint",
+    "decode_job_state",
+    "decode_mask",
+    "decode_packet",
+    "decode_record",
+    "encode_job_state",
+    "encode_mask",
+    "encode_packet",
+    "is_input_conserved",
     "is_quorum_of",
-    "list_term_members",
-    "merge_pushes",
-    "recover_state",
-    "restore_best_version",
-    "select_typical_state",
-    "sum_shares",
-    "summarize_version",
+    "list_indexes",
+    "list_member_statuses",
+    "read_checkpoint",
+    "read_entry",
+    "read_stored_state",
+    "replay_log",
+    "replay_total",
+    "resume_ledger",
+    "sum_remaining_factors",
     "summarize_weights",
+    "write_checkpoint",
 ]

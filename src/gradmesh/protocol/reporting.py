@@ -1,20 +1,19 @@
-"""A worker's status. What it says of the other members comes from its latest version."""
+"""A worker's status. What it says of the other members comes from its log."""
 
 import math
 
-from gradmesh.protocol.core import WorkerCore
-from gradmesh.protocol.exchange.tally import (
-    Presence,
-    find_missing_workers,
-    get_presence_mask,
-    resize_tally,
-)
-from gradmesh.protocol.exchange.versions import Header
-from gradmesh.protocol.exchange.weights import add_late_changes, summarize_weights
-from gradmesh.protocol.membership.admission import get_amendment_count
-from gradmesh.protocol.membership.roster import format_term, list_indexes, list_term_members
-from gradmesh.protocol.status import (
+from msgspec.structs import replace
+
+from gradmesh.protocol.consensus.roster import format_term
+from gradmesh.protocol.node import Node
+from gradmesh.protocol.progress.job_state import JobState
+from gradmesh.protocol.progress.weights import list_member_statuses, summarize_weights
+from gradmesh.protocol.wire.masks import decode_mask, list_indexes
+from gradmesh.protocol.wire.messages import MAX_HOP_COUNT
+from gradmesh.protocol.wire.status import (
     AuditVerdict,
+    CheckpointStatus,
+    Finding,
     MemberStatus,
     TermStatus,
     WorkerStateName,
@@ -22,107 +21,95 @@ from gradmesh.protocol.status import (
 )
 
 
-def create_status(core: WorkerCore) -> WorkerStatus:
-    version, control, election = core.relay.version, core.control, core.control.election
-    members, final = _list_members(core), control.completion.final
-    header = final.header if final and core.is_finished else version.header
-    final_members = list_term_members(core.membership, header.term)
-    missing: tuple[int, ...] = ()
-    if core.is_finished:
-        tally, indexes = version.state.tally, core.membership.members.keys()
-        missing = add_late_changes(
-            find_missing_workers(tally, final_members), tally, final_members, indexes
-        )
-    stalled_mask = get_presence_mask(version.state.tally, Presence.CONNECTED)
-    absent = tuple(
-        m.index for m in members if m.state == "unreachable" or stalled_mask >> m.index & 1
+def create_status(node: Node) -> WorkerStatus:
+    state, committed, members = node.state, node.committed_state, _list_members(node)
+    term, parent = _describe_term(node), node.roles.router.parent
+    summary = summarize_weights(committed.ledger, node.membership)
+    absent = (
+        m.index for m in members if m.state == "unreachable" or m.index in term.lagging_workers
+    )
+    messages = node.job_log.committer.hard_state.findings
+    findings = [Finding(node.index, "lost_commits", message) for message in messages]
+    checkpoints = tuple(
+        CheckpointStatus(item.index, item.round, item.position, certified.size, certified.digest)
+        for item in committed.plan.checkpoints
+        if (certified := item.certified)
     )
     return WorkerStatus(
-        index=core.index,
-        state=_get_own_state(core),
-        round=core.reported_round,
-        step_index=version.get_step_index(core.index),
-        loss=_get_finite_loss(core.committer.durable.loss),
-        neighbors=tuple(sorted({link.peer for link in control.router.parents})),
-        membership_version=core.membership.version,
-        audit=create_verdict(header, missing if core.is_finished else absent),
-        missing_workers=missing,
-        members=members,
-        clock=header.progress.position,
-        model_membership_version=header.membership_version,
-        start_membership_version=get_amendment_count(core.admission.nonce),
-        final_digest=header.digest if core.is_finished and not header.is_imported else b"",
-        findings=core.committer.pending.list_findings(),
-        term=TermStatus(
-            format_term(election.term),
-            election.leader,
-            control.wait_reason,
-            tuple(list_indexes(control.required_mask)),
-            ()
-            if final
-            else tuple(list_indexes(control.stragglers.slow_mask & election.roster.mask)),
+        index=node.index,
+        state=_get_own_state(node),
+        round=node.reported_round,
+        step_index=state.plan.get_cursor(node.index),
+        loss=node.loss if math.isfinite(node.loss) else 0.0,
+        neighbors=(parent.peer,) if parent else (),
+        membership_version=node.membership.version,
+        audit=_create_verdict(
+            state, summary.missing_workers if node.is_finished else tuple(absent)
         ),
+        missing_workers=summary.missing_workers if node.is_finished else (),
+        removed_workers=dict(summary.removed_workers),
+        has_unverified_weights=summary.has_unverified_weights,
+        members=members,
+        clock=state.plan.position,
+        findings=tuple(dict.fromkeys(findings + node.notices.list_findings())),
+        term=term,
+        model_membership_version=node.committed_version,
+        start_membership_version=node.voter.start_version
+        * (node.voter.is_starting or node.reported_round is None),
+        final_digest=checkpoints[-1].digest if node.is_finished else b"",
+        extension_rounds=state.ledger.extension_rounds,
+        remaining_rounds=state.ledger.remaining_rounds
+        + max(0, state.plan.round - node.job_log.durable_round),
+        checkpoints=checkpoints,
+        failed_restore_version=committed.ledger.failed_restore_version,
     )
 
 
-def create_verdict(header: Header, missing_workers: tuple[int, ...]) -> AuditVerdict:
-    """Leaders check the tracker sum of every round, and a failure stays in all later headers."""
-    if header.progress.failed_number:
-        return AuditVerdict("failed", header.progress.failed_number, None, missing_workers)
-    if not header.number:
+def _describe_term(node: Node) -> TermStatus:
+    election, wait = node.election, node.waits.state
+    masks = (
+        decode_mask(wait.required) * bool(node.wait_reason),
+        node.waits.slow_mask,
+        decode_mask(wait.lagging),
+    )
+    required, slow, lagging = (() if node.is_finished else tuple(list_indexes(m)) for m in masks)
+    name = format_term(election.term)
+    return TermStatus(name, election.leader, node.wait_reason, required, slow, lagging)
+
+
+def _create_verdict(state: JobState, missing_workers: tuple[int, ...]) -> AuditVerdict:
+    """The roots check the tracker sum of every round, and the ledger keeps the first failure."""
+    if state.ledger.failed_index:
+        return AuditVerdict("failed", state.ledger.failed_index, None, missing_workers)
+    if not state.plan.round:
         return AuditVerdict(missing_workers=missing_workers)
-    error = None if header.is_imported else 0.0
-    return AuditVerdict(
-        "incomplete" if missing_workers else "passed", header.number, error, missing_workers
+    verdict = AuditVerdict("passed", state.entry.index, 0.0 if state.header else None)
+    return (
+        replace(verdict, verdict="incomplete", missing_workers=missing_workers)
+        if missing_workers
+        else verdict
     )
 
 
-def _get_own_state(core: WorkerCore) -> WorkerStateName:
-    if core.is_finished:
+def _get_own_state(node: Node) -> WorkerStateName:
+    if node.is_finished:
         return "finished"
-    return "recovering" if core.reported_round is None else "training"
+    return "recovering" if node.reported_round is None else "training"
 
 
-def _get_own_round(core: WorkerCore) -> int:
-    """A recovering worker has a lower bound: the committed round of its stored version."""
-    if core.reported_round is not None:
-        return core.reported_round
-    durable = core.committer.durable
-    return durable.limit_round(durable.version.header.progress.committed_round)
-
-
-def _get_finite_loss(loss: float) -> float:
-    return loss if math.isfinite(loss) else 0.0
-
-
-def _list_members(core: WorkerCore) -> tuple[MemberStatus, ...]:
-    members, control = core.membership.members, core.control
-    tally = resize_tally(core.relay.version.state.tally, core.membership.index_count)
-    weights, _, clipped = summarize_weights(tally, members)
-    rows = tally[["round", "loss", "total_count"]].tolist()
-    connected_mask = control.find_connected_workers()
-    statuses = []
-    for index, member in sorted(members.items()):
-        round_number, loss, total_count = rows[index]
+def _list_members(node: Node) -> tuple[MemberStatus, ...]:
+    committed_round, statuses = node.committed_state.plan.round, []
+    connected_mask = node.roles.router.subtree_mask | node.discovery.reachable_mask
+    if node.links.live_links and len(node.discovery.reachable_masks) < MAX_HOP_COUNT:
+        connected_mask |= node.state.voter_mask | node.waits.slow_mask
+    for status in list_member_statuses(node.state.ledger, node.membership):
+        index, round_number = status.index, min(status.round, committed_round)
         state: WorkerStateName = "training" if connected_mask >> index & 1 else "unreachable"
-        if index == core.index:
-            state, round_number = _get_own_state(core), _get_own_round(core)
-        elif control.completion.finished_mask >> index & 1:
-            state, round_number = "finished", core.settings.rounds
-        elif state == "training" and control.recovering_mask >> index & 1:
+        if index == node.index:
+            state, round_number = _get_own_state(node), node.job_log.durable_round
+        elif node.completion.finished_mask >> index & 1:
+            state, round_number = "finished", committed_round
+        elif state == "training" and node.discovery.recovering_mask >> index & 1:
             state = "recovering"
-        statuses.append(
-            MemberStatus(
-                index=index,
-                site=member.site,
-                round=round_number,
-                state=state,
-                loss=_get_finite_loss(loss),
-                commit_index=total_count,
-                applied_weight=None
-                if core.relay.version.header.is_imported
-                else weights.get(index),
-                effective_weight=clipped.get(index, 1.0),
-            )
-        )
+        statuses.append(replace(status, state=state, round=round_number))
     return tuple(statuses)

@@ -31,6 +31,7 @@ AUTHORITY_KEY_FILE_NAME = "authority-key.pem"
 AMENDMENTS_FILE_NAME = "amendments.jsonl"
 CERTIFICATE_FILE_NAME = "certificate.pem"
 PRIVATE_KEY_FILE_NAME = "private-key.pem"
+FIRST_START_FILE_NAME = "first-start"
 PRIVATE_MODE = 0o600
 
 _logger = logging.getLogger(__name__)
@@ -91,6 +92,8 @@ def write_kit(directory: Path, kit: Kit) -> None:
     credentials = kit.credentials
     write_atomically(directory / PRIVATE_KEY_FILE_NAME, credentials.private_key_pem, PRIVATE_MODE)
     write_atomically(directory / CERTIFICATE_FILE_NAME, credentials.certificate_pem)
+    if kit.index is not None:
+        write_atomically(directory / FIRST_START_FILE_NAME, b"")
     if kit.signed_amendments:
         write_amendments(directory, kit.signed_amendments)
     if kit.manifest.initial_digest and kit.directory and kit.directory != directory:

@@ -12,12 +12,22 @@ from gradmesh.data.shard_id import ShardLocation
 from gradmesh.decoding import create_checked_decoder
 from gradmesh.job import Job
 from gradmesh.migration.jobs import convert_manifest
-from gradmesh.protocol import Amendment, Member, ProtocolSettings, Site, TensorProfile
+from gradmesh.protocol import (
+    Amendment,
+    Member,
+    ProtocolSettings,
+    Site,
+    TensorProfile,
+    TrackingConfig,
+)
 from gradmesh.training.validation_limits import ShardSummary, compute_loss_tolerance
 from gradmesh.transport.certificates import Authority, sign_bytes, verify_signature
 from gradmesh.transport.handshake import Hello
 
-PROTOCOL_VERSION = 3
+# The range of protocol versions that this release can use.
+MIN_PROTOCOL_VERSION, PROTOCOL_VERSION = 4, 4
+# A share of 64 bits then has at most 512 kB.
+_MAX_SMALL_MODEL_SIZE = 2**16
 
 
 class Manifest(Struct, frozen=True, kw_only=True):
@@ -33,6 +43,8 @@ class Manifest(Struct, frozen=True, kw_only=True):
         initial_digest: That of the parameters from `model.initial`, which each kit has.
         row_digests: See `compute_row_digest`. Manifests of 0.4.0 and earlier have none.
         loss_scale: The ratio of a custom model's validation loss to the log loss.
+        owned_buckets: The result of `find_owned_buckets`, for a built-in model.
+        has_buffers: Whether the model is a PyTorch module with floating-point buffers.
         row_identity: It selects the validation rows. Manifests of 0.5.0 and earlier have none.
         gossip_job: The tables from which `job` was converted, if an earlier release signed them.
     """
@@ -54,6 +66,8 @@ class Manifest(Struct, frozen=True, kw_only=True):
     initial_digest: bytes = b""
     row_digests: tuple[str, ...] = ()
     loss_scale: float = 1.0
+    owned_buckets: tuple[bytes, ...] = ()
+    has_buffers: bool = False
     row_identity: RowIdentity | None = None
     gossip_job: dict[str, Any] | None = None
 
@@ -61,8 +75,9 @@ class Manifest(Struct, frozen=True, kw_only=True):
         return msgspec.structs.replace(
             self.job.create_protocol_settings(),
             runs_all_rounds=self.runs_all_rounds,
-            accepts_imports=self.gossip_job is not None,
             tensors=self.tensors,
+            has_row_owners=bool(self.owned_buckets),
+            tracking=self._resolve_tracking(),
             validation_tolerance=self._compute_validation_tolerance(),
             positive_rate=self.encoding.positive_rate,
         )
@@ -77,6 +92,13 @@ class Manifest(Struct, frozen=True, kw_only=True):
             )
             if row_count
         ]
+
+    def _resolve_tracking(self) -> TrackingConfig:
+        """With under 64 bits, a large gradient rounds away the smaller values of its block."""
+        size = sum(tensor.row_count * tensor.width for tensor in self.tensors)
+        if self.job.model.factory and (self.has_buffers or 0 < size <= _MAX_SMALL_MODEL_SIZE):
+            return msgspec.structs.replace(self.job.tracking, share_bits=64)
+        return self.job.tracking
 
     def _compute_validation_tolerance(self) -> float:
         training, model = self.job.training, self.job.model
@@ -93,7 +115,9 @@ class Manifest(Struct, frozen=True, kw_only=True):
 
     def create_hello(self) -> Hello:
         feature_schema = self.encoding.compute_fingerprint()
-        return Hello(PROTOCOL_VERSION, self.job_id, self.model_layout, feature_schema)
+        return Hello(
+            PROTOCOL_VERSION, self.job_id, self.model_layout, feature_schema, MIN_PROTOCOL_VERSION
+        )
 
     def compute_objective_weight(self, row_count: int) -> float:
         """Return the weight of a worker with `row_count` rows. The original members average 1."""

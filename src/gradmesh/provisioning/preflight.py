@@ -12,6 +12,7 @@ from gradmesh.arrays import FloatVector
 from gradmesh.config_file import read_toml
 from gradmesh.data.encoding import FeatureEncoding
 from gradmesh.data.encoding_inheritance import inherit_encoding
+from gradmesh.data.key_owners import find_owned_buckets
 from gradmesh.data.reader import iterate_batches
 from gradmesh.data.shards import find_shards
 from gradmesh.data.statistics import (
@@ -24,7 +25,7 @@ from gradmesh.data.statistics import (
 )
 from gradmesh.errors import InputError, prefix_errors
 from gradmesh.job import Job, check_key_effects, load_job, parse_job
-from gradmesh.protocol import Member, Roster, Site, compute_digest, has_handovers
+from gradmesh.protocol import Member, Roster, Site, compute_digest
 from gradmesh.provisioning.factory_path import allow_factory_import
 from gradmesh.provisioning.manifest import Manifest
 from gradmesh.provisioning.profiles import add_profiles
@@ -39,7 +40,6 @@ from gradmesh.provisioning.topology import (
 from gradmesh.provisioning.tree_layout import TreeLayout, analyze_layout
 from gradmesh.training.defaults import resolve_local_steps, resolve_validation_fraction
 from gradmesh.training.factory import EXTERNAL_MODEL_MESSAGE, create_example_batch, create_trainer
-from gradmesh.training.learner import check_optimizer_state
 from gradmesh.training.model_file import load_model
 from gradmesh.training.regularization import resolve_l2
 from gradmesh.training.trainer_checks import check_trainer, compute_checked_gradient
@@ -132,10 +132,13 @@ def check_job(
         encoding=encoding,
         initial_digest=b"" if parameters is None else compute_digest(parameters.tobytes()),
         model_layout=layout.compute_fingerprint(),
+        has_buffers=getattr(trainer, "has_buffers", False),
         bucket_frequencies=merge_frequencies(shards, job.data, encoding),
         row_identity=detect_row_identity(shards, job.data, encoding),
     )
-    if job.model.factory and job.training.early_stopping:
+    if not job.model.factory:
+        manifest = replace(manifest, owned_buckets=find_owned_buckets(shards, job.data, encoding))
+    elif job.training.early_stopping:
         manifest = replace(manifest, loss_scale=measure_loss_scale(trainer, encoding))
     manifest = add_profiles(manifest, shards, layout)
     if statistics_directory is None and job.data.holdout is not None:
@@ -163,8 +166,6 @@ def check_job_as_written(
             batch = create_example_batch(manifest.encoding)
             batch.labels[0] = 1
             compute_checked_gradient(trainer, trainer.create_parameters(job.training.seed), batch)
-            if has_handovers(manifest.create_protocol_settings()):
-                check_optimizer_state(trainer, job.training)
     return plan
 
 

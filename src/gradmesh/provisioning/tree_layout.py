@@ -20,10 +20,10 @@ class TreeLayout(Struct, frozen=True, kw_only=True):
         effective_node_count: For workers of equal speed.
         candidates: The workers that take turns as the leader.
         depth: The links on the longest path to the leader.
-        cross_site_vectors: The pushes, copies and versions that cross sites in each round.
+        cross_site_vectors: The pushes, copies and entries that cross sites in each round.
         sites_without_aggregator: For each site whose workers cannot dial one of their own, the
             vectors that they send to and get from other sites in each round. Other sites have 2.
-        signature_count: The roots that sign each version. Fewer cannot forge one.
+        signature_count: The roots that sign each entry. Fewer cannot forge one.
         tolerated_attackers: The attackers whose influence is bounded, whichever workers they are.
         tolerated_absences: Training continues without this many workers, whichever they are.
         critical_workers: The workers without any one of which the others cannot train.
@@ -64,8 +64,9 @@ def analyze_layout(roster: Roster, weights: Sequence[float]) -> TreeLayout:
     depth = cross_site_vectors = 0
     site_vectors: Counter[str] = Counter()
     for term in range(len({members[index].site for index in graph.candidates})):
-        plans = (TreePlan(roster, term, roster.mask, is_pull=is_pull) for is_pull in (False, True))
-        paths = [[index, *plan.list_ancestors(index)] for plan in plans for index in members]
+        plan = TreePlan(roster, term, roster.mask)
+        # A push and a pull use each link.
+        paths = 2 * [[index, *plan.list_ancestors(index)] for index in members]
         links = [[members[index].site for index in path[:2]] for path in paths if len(path) > 1]
         counts = Counter(child for child, parent in links if child != parent)
         depth = max(depth, max(map(len, paths)) - 1)

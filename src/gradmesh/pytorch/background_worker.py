@@ -1,29 +1,37 @@
-"""A worker on a background thread, whose minibatches run on the caller's thread."""
+"""A worker on a background thread, whose learner runs on the thread of the program's loop."""
 
 import asyncio
 import logging
+import os
+import signal
 import threading
-from collections.abc import Callable
-from contextlib import suppress
+from collections.abc import Callable, Generator
+from contextlib import nullcontext, suppress
+from functools import partial
 from pathlib import Path
 from queue import SimpleQueue
-from typing import Generic, TypeVar
+from typing import Any, NoReturn, cast
 
 import numpy as np
 
 from gradmesh.arrays import FloatVector
-from gradmesh.errors import GradmeshError, InputError
-from gradmesh.paths import (
-    path_exists,
-    read_file,
-)
+from gradmesh.errors import GradmeshError
+from gradmesh.protocol import Gradient, GradientTask, Learner, LearnerState, Step
 from gradmesh.provisioning.kit import Kit
-from gradmesh.storage.files import write_atomically
+from gradmesh.pytorch.fingerprint import record_layout
+from gradmesh.pytorch.loop_driver import LoopDriver
+from gradmesh.pytorch.loop_learner import LoopCall, LoopLearner
+from gradmesh.worker.components import WorkerComponents
+from gradmesh.worker.driver import WorkerDriver
+from gradmesh.worker.process import run_learner
+from gradmesh.worker.publication import TrainedModel
+from gradmesh.worker.stop_signals import list_stop_signals
 
-_LAYOUT_FILE_NAME = "model-layout.txt"
-
-_Task = TypeVar("_Task")
-_Result = TypeVar("_Result")
+_Call = Callable[[LoopLearner], Any]
+_STOP_MESSAGE = (
+    "the worker was stopped or removed before the job ended; "
+    "unless it was removed, run the program again to resume"
+)
 
 
 class WorkerStoppedError(GradmeshError, SystemExit):
@@ -34,91 +42,143 @@ class WorkerStoppedError(GradmeshError, SystemExit):
         self.code = 0
 
 
-class BackgroundWorker(Generic[_Task, _Result]):
-    """Passes each task from `run_task`, on a thread of the worker, to `wait_for_task`.
+class _LearnerProxy:
+    """The core's `Learner`. `run_call` returns the result of a call on the loop's thread."""
 
-    Args:
-        release_threads: Called by `close`, to wake the worker's threads that wait for the caller.
-    """
+    def __init__(self, run_call: Callable[[_Call], Any]) -> None:
+        self._run_call = run_call
 
-    def __init__(self, release_threads: Callable[[], None] = lambda: None) -> None:
-        self._release_threads = release_threads
-        self._events: SimpleQueue[_Task | FloatVector | Exception] = SimpleQueue()
-        self._results: SimpleQueue[_Result | None] = SimpleQueue()
-        self._is_closed = self._has_pending_task = False
+    def compute_gradient(self, task: GradientTask) -> Gradient:
+        return cast(Gradient, self._run_call(lambda learner: learner.compute_gradient(task)))
+
+    def apply_step(self, step: Step) -> None:
+        self._run_call(lambda learner: learner.apply_step(step))
+
+    def get_parameters(self) -> FloatVector:
+        return cast(FloatVector, self._run_call(lambda learner: learner.get_parameters()))
+
+    def save_state(self) -> LearnerState:
+        return cast(LearnerState, self._run_call(lambda learner: learner.save_state()))
+
+    def load_state(self, state: LearnerState) -> None:
+        self._run_call(lambda learner: learner.load_state(state))
+
+
+class BackgroundWorker:
+    def __init__(self, kit: Kit, state_directory: Path, parameter_count: int) -> None:
+        self._events: SimpleQueue[_Call | TrainedModel | Exception | None] = SimpleQueue()
+        self._results: SimpleQueue[object] = SimpleQueue()
+        self._is_closed = self._has_pending_call = False
         self._request_stop: Callable[[], object] = lambda: None
-
-    def start_thread(self, run_worker: Callable[[], FloatVector | None]) -> None:
-        """`run_worker` returns the final model, or None if the job has not ended."""
-        self._thread = threading.Thread(target=self._run_thread, args=(run_worker,), daemon=True)
+        self._final_state: LearnerState | None = None
+        arguments = kit, state_directory, parameter_count
+        self._thread = threading.Thread(target=self._run_worker, args=arguments, daemon=True)
         self._thread.start()
-        # At exit the interpreter joins executor threads before it calls `atexit` functions, and
-        # one of them may be waiting for a result. This hook, which executors use, runs earlier.
-        threading._register_atexit(self.close)  # type: ignore[attr-defined]
+        _open_workers.add(self)
+        _replace_sigterm_handler(signal.SIG_DFL, _raise_stop_error)
 
-    def wait_for_task(self) -> _Task | FloatVector:
-        """Return the next task, or the final model once the worker has exited."""
-        event = self._events.get()
-        if isinstance(event, WorkerStoppedError):
-            # The interpreter prints nothing for it.
-            logging.getLogger(__name__).warning("%s", event)
+    def run_calls(self, learner: LoopLearner) -> LoopCall[TrainedModel]:
+        """Execute the core's calls until the worker has exited, and return the job's result."""
+        try:
+            while callable(event := self._events.get()):
+                self._has_pending_call = True
+                self._results.put((yield from _execute_call(event, learner)))
+                self._has_pending_call = False
+        except (KeyboardInterrupt, SystemExit):
+            self.close()
+            raise
+        self.close()
         if isinstance(event, Exception):
             raise event
-        self._has_pending_task = not isinstance(event, np.ndarray)
-        return event
-
-    def submit_result(self, result: _Result) -> None:
-        self._has_pending_task = False
-        self._results.put(result)
+        if self._final_state:
+            yield from learner.load_state(self._final_state)
+        return event or _raise_stop_error()
 
     def close(self) -> None:
         """Abandon the round in progress. A restart resumes from the last durable round."""
-        if self._has_pending_task and not self._is_closed:
+        if self._has_pending_call and not self._is_closed:
             logging.getLogger(__name__).warning(
                 "the training loop ended before the job, so the module does not hold the final "
                 "model; run the program again to resume, and loop until is_finished is true"
             )
         self._is_closed = True
-        self._results.put(None)
-        self._release_threads()
         # The loop is closed if the worker has already exited.
         with suppress(RuntimeError):
             self._request_stop()
         self._thread.join()
+        self._request_stop = lambda: None
+        _open_workers.discard(self)
+        if not _open_workers:
+            _replace_sigterm_handler(_raise_stop_error, signal.SIG_DFL)
 
-    def run_task(self, task: _Task) -> _Result:
-        self._events.put(task)
-        if (result := self._results.get()) is None:
-            raise GradmeshError("the training loop ended before the job; run it again to resume")
+    def _run_call(self, call: _Call) -> object:
+        self._events.put(call)
+        if isinstance(result := self._results.get(), Exception):
+            raise result
         return result
 
-    def set_stop_handler(self, request_stop: Callable[[], object]) -> None:
-        """Make `close` call `request_stop` on the running event loop."""
-        loop = asyncio.get_running_loop()
-        self._request_stop = lambda: loop.call_soon_threadsafe(request_stop)
-        if self._is_closed:
-            self._request_stop()
+    def _run_worker(self, kit: Kit, state_directory: Path, parameter_count: int) -> None:
+        def open_learner(*_: object) -> nullcontext[Learner]:
+            record_layout(state_directory, kit.manifest.model_layout)
+            return nullcontext(_LearnerProxy(self._run_call))
 
-    def _run_thread(self, run_worker: Callable[[], FloatVector | None]) -> None:
         try:
-            if (model := run_worker()) is None:
-                raise WorkerStoppedError(
-                    "the worker was stopped or removed before the job ended; "
-                    "unless it was removed, run the program again to resume"
-                )
-            self._events.put(model)
+            result = run_learner(
+                kit,
+                state_directory,
+                lambda: np.zeros(parameter_count, np.float32),
+                open_learner,
+                save_result=self._read_final_state,
+                create_driver=self._create_driver,
+            )
+            self._events.put(result)
         except Exception as error:
             self._events.put(error)
 
+    def _read_final_state(self, _: TrainedModel) -> None:
+        """The job can end while the loop pauses."""
+        self._final_state = self._read_unapplied_state()
 
-def record_layout(state_directory: Path, kit: Kit) -> None:
-    """Raise InputError if an earlier start recorded another model layout."""
-    path, layout = state_directory / _LAYOUT_FILE_NAME, kit.manifest.model_layout
-    if not path_exists(path):
-        write_atomically(path, layout.encode())
-    # Release 0.4.0 and earlier ones recorded only the first part.
-    elif not layout.startswith(recorded := read_file(path).decode()):
-        raise InputError(
-            f"{path}: the state has the model layout {recorded}, but the module has {layout}; "
-            "create the same module, after the same torch.manual_seed, and load no later checkpoint"
-        )
+    def _create_driver(self, components: WorkerComponents) -> WorkerDriver:
+        self._read_unapplied_state = components.node.read_unapplied_state
+        release_learner = partial(self._results.put, GradmeshError("the worker has exited"))
+        driver, loop = LoopDriver(components, release_learner), asyncio.get_running_loop()
+        self._request_stop = lambda: loop.call_soon_threadsafe(driver.request_stop)
+        if self._is_closed:
+            self._request_stop()
+        return driver
+
+
+def _execute_call(call: _Call, learner: LoopLearner) -> LoopCall[object]:
+    """An error is the result, so that the core can announce it before the loop gets it."""
+    try:
+        result = call(learner)
+        return (yield from result) if isinstance(result, Generator) else result
+    except WorkerStoppedError:
+        raise
+    except Exception as error:
+        return error
+
+
+def _raise_stop_error(*_: object) -> NoReturn:
+    # The interpreter prints nothing for this error.
+    logging.getLogger(__name__).warning(_STOP_MESSAGE)
+    raise WorkerStoppedError(_STOP_MESSAGE)
+
+
+def _replace_sigterm_handler(expected: object, handler: Any) -> None:
+    """Leave a handler that the program has set."""
+    if list_stop_signals() and signal.getsignal(signal.SIGTERM) is expected:
+        signal.signal(signal.SIGTERM, handler)
+
+
+def _close_open_workers() -> None:
+    for worker in list(_open_workers):
+        worker.close()
+
+
+_open_workers: set[BackgroundWorker] = set()
+# At exit the interpreter joins executor threads before it calls `atexit` functions, and one of them
+# may be waiting for a result. This hook, which executors use, runs earlier.
+threading._register_atexit(_close_open_workers)  # type: ignore[attr-defined]
+os.register_at_fork(after_in_child=_open_workers.clear)

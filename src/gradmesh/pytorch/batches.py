@@ -2,8 +2,9 @@
 
 import copy
 from collections.abc import Callable, Iterable, Iterator
+from contextlib import AbstractContextManager, contextmanager
 from functools import partial
-from itertools import count, islice, repeat
+from itertools import islice
 from typing import Any
 from weakref import WeakKeyDictionary
 
@@ -17,6 +18,7 @@ from gradmesh.pytorch.random_streams import (
     find_generators,
     seed_components,
     seed_generators,
+    seed_global_generators,
 )
 
 _SAMPLER_STREAM, _DATA_STREAM, _SUBPROCESS_STREAM = range(3)
@@ -26,19 +28,22 @@ class _SeededSampler:
     """Draws from a stream of its own, so that skipping a batch does not change later indexes.
 
     Attributes:
-        row_generators: Those of a data set that loads each batch right after its indexes.
+        row_generators: Those of a data set that loads each batch right after its indexes, or None
+            for another one. They and the global ones are seeded for each batch.
     """
 
     def __init__(self, sampler: Iterable[Any]) -> None:
         self._sampler = sampler
         self.seed = self.start_index = 0
-        self.row_generators: list[Any] = []
+        self.row_generators: list[Any] | None = None
 
     def __iter__(self) -> Iterator[Any]:
-        streams = repeat(RandomStream(self.seed, _SAMPLER_STREAM, 0))
-        batches = enumerate(_iterate_with_streams(self._sampler, streams))
+        stream = RandomStream(self.seed, _SAMPLER_STREAM, 0)
+        batches = enumerate(_iterate_in_context(self._sampler, stream.use_states))
         for batch_index, indexes in islice(batches, self.start_index, None):
-            seed_generators(self.row_generators, hash((self.seed, batch_index)))
+            if self.row_generators is not None:
+                seed_generators(self.row_generators, hash((self.seed, batch_index)))
+                seed_global_generators(self.seed, _DATA_STREAM, batch_index)
             yield indexes
 
 
@@ -80,15 +85,17 @@ class _SubprocessInitializer:
 
 
 class _SeededLoader:
-    """A private copy of a `DataLoader`."""
+    """A private copy of a `DataLoader`, which a wrapper, as of Accelerate, uses in its stead."""
 
-    def __init__(self, loader: DataLoader[Any]) -> None:
-        self._loader = copy.copy(loader)
+    def __init__(self, wrapper: DataLoader[Any]) -> None:
+        owner, name = _locate_loader(wrapper)
+        self._loader = loader = copy.copy(owner[name])
         self._is_iterable = isinstance(loader.dataset, IterableDataset)
         name = "sampler" if loader.batch_sampler is None else "batch_sampler"
         self._sampler = _SeededSampler(getattr(loader, name))
         # `DataLoader.__setattr__` refuses the samplers.
         vars(self._loader).update({name: self._sampler}, generator=None, _iterator=None)
+        self.is_persistent = loader.persistent_workers
         self._initialize_worker = loader.worker_init_fn
         self._initializer: _SubprocessInitializer | None = None
         if self._is_iterable and loader.persistent_workers:
@@ -96,21 +103,51 @@ class _SeededLoader:
             self._loader.worker_init_fn = self._initializer
             self._loader.generator = torch.Generator().manual_seed(0)
 
-    def iterate_epoch(self, seed: int, epoch: int, start_index: int) -> Iterator[Any]:
+    def iterate_epoch(
+        self, wrapper: DataLoader[Any], seed: int, epoch: int, start_index: int
+    ) -> Iterator[Any]:
         """Load the skipped batches only if the data set has no indexes."""
+        stream, (owner, name) = RandomStream(seed, _DATA_STREAM, 0), _locate_loader(wrapper)
+
+        @contextmanager
+        def use_copy() -> Iterator[None]:
+            original, owner[name] = owner[name], self._loader
+            try:
+                with stream.use_states():
+                    yield
+            finally:
+                owner[name] = original
+
+        batches = _iterate_in_context(self._loader if owner[name] is wrapper else wrapper, use_copy)
         if self._initializer:
             self._initializer.seed_and_epoch.copy_(torch.tensor([seed, epoch]))
         if self._is_iterable:
-            stream = RandomStream(seed, _DATA_STREAM, 0)
-            return islice(_iterate_with_streams(self._loader, repeat(stream)), start_index, None)
-        self._sampler.seed, self._sampler.start_index = seed, start_index
+            return islice(batches, start_index, None)
+        skipped_count = 0 if len(wrapper) == len(owner[name]) else start_index
+        self._sampler.seed, self._sampler.start_index = seed, start_index - skipped_count
+        # It gives the seeds of the subprocesses, which must not repeat the epoch's first draws.
+        stream = RandomStream(seed, _DATA_STREAM, start_index - 1)
         if self._loader.num_workers:
             arguments = hash((seed, start_index)), self._initialize_worker
             self._loader.worker_init_fn = partial(_seed_subprocess, *arguments)
         else:
             self._sampler.row_generators = list(find_generators(self._loader.dataset))
-        streams = (RandomStream(seed, _DATA_STREAM, index) for index in count(start_index - 1))
-        return _iterate_with_streams(self._loader, streams)
+        return islice(batches, skipped_count, None)
+
+
+def _locate_loader(wrapper: object) -> tuple[dict[str, Any], str]:
+    """Return the attributes and the name under which the innermost wrapper has its loader."""
+    attributes = getattr(wrapper, "__dict__", {})
+    for name, value in attributes.items():
+        if hasattr(value, "collate_fn") and hasattr(value, "batch_sampler"):
+            owner, inner_name = _locate_loader(value)
+            return (attributes, name) if owner[inner_name] is value else (owner, inner_name)
+    if not issubclass(type(wrapper), DataLoader):
+        raise InputError(
+            f"loader has the type {type(wrapper).__name__}, expected DataLoader or a wrapper of "
+            "one; for a list of batches, pass DataLoader(batches, batch_size=None)"
+        )
+    return {"loader": wrapper}, "loader"
 
 
 _persistent_loaders: WeakKeyDictionary[DataLoader[Any], _SeededLoader] = WeakKeyDictionary()
@@ -118,25 +155,21 @@ _persistent_loaders: WeakKeyDictionary[DataLoader[Any], _SeededLoader] = WeakKey
 
 def count_epoch_positions(loader: DataLoader[Any]) -> int:
     """Return the largest number of batches that an epoch can have."""
-    if not hasattr(loader, "dataset"):
-        raise InputError(
-            f"loader has the type {type(loader).__name__}, expected DataLoader; for a list of "
-            "batches, pass DataLoader(batches, batch_size=None)"
-        )
-    if isinstance(loader.dataset, IterableDataset) and len(loader):
+    owner, name = _locate_loader(loader)
+    if isinstance(owner[name].dataset, IterableDataset) and len(loader):
         # Each subprocess may end with a partial batch.
-        return len(loader) + max(loader.num_workers - 1, 0)
+        return len(loader) + max(int(owner[name].num_workers) - 1, 0)
     return len(loader)
 
 
 def start_epoch(loader: DataLoader[Any], seed: int, epoch: int, start_index: int) -> Iterator[Any]:
     """Yield the batches from `start_index` on, in an order that only `seed` and `epoch` select."""
     seeded_loader = _persistent_loaders.get(loader) or _SeededLoader(loader)
-    if loader.persistent_workers:
+    if seeded_loader.is_persistent:
         _persistent_loaders[loader] = seeded_loader
     position_count, batch_count = count_epoch_positions(loader), start_index
     seed_components(loader, seed, epoch)
-    for batch in seeded_loader.iterate_epoch(seed, epoch, start_index):
+    for batch in seeded_loader.iterate_epoch(loader, seed, epoch, start_index):
         if (batch_count := batch_count + 1) > position_count:
             raise InputError(
                 f"epoch {epoch} has more than the {position_count} batches that len(loader) "
@@ -151,12 +184,14 @@ def start_epoch(loader: DataLoader[Any], seed: int, epoch: int, start_index: int
         )
 
 
-def _iterate_with_streams(items: Iterable[Any], streams: Iterator[RandomStream]) -> Iterator[Any]:
-    """Compute the iterator, and then each item, with the next of `streams` as global state."""
-    with next(streams).use_states():
+def _iterate_in_context(
+    items: Iterable[Any], create_context: Callable[[], AbstractContextManager[None]]
+) -> Iterator[Any]:
+    """Compute the iterator, and then each item, in a new context."""
+    with create_context():
         iterator = iter(items)
-    for stream in streams:
-        with stream.use_states():
+    while True:
+        with create_context():
             try:
                 item = next(iterator)
             except StopIteration:

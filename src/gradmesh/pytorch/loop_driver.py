@@ -3,24 +3,20 @@
 import logging
 import os
 import socket
-import threading
 import weakref
+from collections.abc import Callable
 from contextlib import suppress
 
-from gradmesh.protocol import WorkerCore
 from gradmesh.worker.components import WorkerComponents
 from gradmesh.worker.driver import WorkerDriver
 
 
 class LoopDriver(WorkerDriver):
-    """`has_current_version` is set once the worker has caught up with its peers, or has ended."""
+    """`release_learner` ends a call that waits for the loop, once the worker has ended."""
 
-    # `LoopOptimizer.compute_step` may wait for the loop.
-    max_inline_step_seconds = -1.0
-
-    def __init__(self, components: WorkerComponents) -> None:
+    def __init__(self, components: WorkerComponents, release_learner: Callable[[], None]) -> None:
         super().__init__(components)
-        self.has_current_version = threading.Event()
+        self._outcome.add_done_callback(lambda _: release_learner())
         self._has_reported_mismatch = False
         member = components.membership.members.get(components.index)
         if (
@@ -31,7 +27,6 @@ class LoopDriver(WorkerDriver):
             _listening_ports[self] = address[1]
             # After a stop request, the port stays open until the state directory is released.
             components.exit_stack.callback(_listening_ports.pop, self, None)
-        self._outcome.add_done_callback(lambda _: self.has_current_version.set())
 
     def handle_link_failure(self, peer: int, reason: str) -> None:
         # Events reach stderr only if the program configures logging, and this wait never ends.
@@ -40,31 +35,8 @@ class LoopDriver(WorkerDriver):
             logging.getLogger(__name__).warning("%s", reason)
         super().handle_link_failure(peer, reason)
 
-    def _poll_core(self) -> None:
-        super()._poll_core()
-        if not self.has_current_version.is_set() and _has_current_version(self._core):
-            self.has_current_version.set()
-
 
 _listening_ports: weakref.WeakKeyDictionary[LoopDriver, int] = weakref.WeakKeyDictionary()
-
-
-def _has_current_version(core: WorkerCore) -> bool:
-    """Admission proves it, but takes two versions, which may need this worker's gradient."""
-    if core.reported_round is not None:
-        return True
-    control, version = core.control, core.relay.version
-    has_quorum = core.root and control.election.roster.is_quorum(control.router.subtree_mask)
-    # A planned parent is selected before it has answered.
-    parent = control.router.pull.parent
-    if not (has_quorum or (parent and parent.state.term == control.election.term)):
-        return False
-    if any(link.version_id > version.id for link in control.links.recent_links):
-        return False
-    # The leader may still be fetching the version, unless every holder of it has crashed.
-    return version.header.progress.round >= core.committer.durable.round or bool(
-        control.wait_reason
-    )
 
 
 def _close_inherited_sockets() -> None:

@@ -1,32 +1,29 @@
 """An optimizer wrapper for programs that have their own training loop and data loader."""
 
-import dataclasses
 import threading
 import warnings
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import Any, Self
 
-import msgspec
-import numpy as np
-import xxhash
 from torch import Tensor, nn
+from torch.amp.grad_scaler import GradScaler, OptState
 from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler
 from torch.utils.data import DataLoader
 
 from gradmesh.errors import GradmeshError, InputError
+from gradmesh.paths import path_exists
 from gradmesh.provisioning.kit import load_kit
-from gradmesh.provisioning.profiles import describe_tensors
+from gradmesh.pytorch.background_worker import BackgroundWorker
 from gradmesh.pytorch.batches import count_epoch_positions, start_epoch
-from gradmesh.pytorch.loop_calls import record_zero_grad
-from gradmesh.pytorch.round_loop import RoundLoop
+from gradmesh.pytorch.fingerprint import LAYOUT_FILE_NAME, add_module_layout
+from gradmesh.pytorch.loop_learner import BodyResult, LoopLearner
 from gradmesh.training.pytorch.flat_module import FlatModule, collect_parameters
+from gradmesh.training.pytorch.replica import Replica
 from gradmesh.worker.events import describe_result
 from gradmesh.worker.lifecycle import get_worker_index
-
-_SIGN_SAMPLE_SIZE = 256
-_PROJECTION_CHUNK_SIZE = 1 << 20
+from gradmesh.worker.publication import TrainedModel
 
 
 class MeshOptimizer:
@@ -44,9 +41,11 @@ class MeshOptimizer:
         scheduler: Takes one step every `training.scheduler_rounds`. Do not call its `step`.
         max_gradient_norm: Clips the mean gradient of all workers, as `clip_grad_norm_` does after
             the backward pass of `DistributedDataParallel`.
+        loop_state: The variables on which the loop's edits and hooks depend: small values, or
+            objects with a small `state_dict`. The job keeps them equal on all workers, and
+            restores them.
 
     Attributes:
-        round: The steps of the schedule. It can skip, and it goes back when rounds are repeated.
         step_index: The data position: the number of batches that this worker has consumed, also
             before a restart. It goes back if the job did not apply their gradient, or has rolled
             it back. Without `iterate_batches`, each `step` counts as one batch.
@@ -56,6 +55,9 @@ class MeshOptimizer:
             the two before, it is empty until `is_finished`.
     """
 
+    # `GradScaler.step` then passes itself to `step`.
+    _step_supports_amp_scaling = True
+
     def __init__(
         self,
         module: nn.Module,
@@ -64,6 +66,7 @@ class MeshOptimizer:
         state_directory: Path | str,
         scheduler: LRScheduler | Sequence[LRScheduler] = (),
         max_gradient_norm: float | None = None,
+        loop_state: dict[str, Any] | None = None,
     ) -> None:
         worker_kit, state_path = load_kit(Path(kit)), Path(state_directory)
         job = worker_kit.manifest.job
@@ -73,12 +76,13 @@ class MeshOptimizer:
                 "or run this kit with `gradmesh worker`"
             )
         self.worker_index = get_worker_index(worker_kit)
-        self.round = self.step_index = 0
+        self._round = self.step_index = 0
         # The position after the current batch, while `iterate_batches` is suspended.
         self._batch_end_index: int | None = None
         self._iterator_count = 0
         self._iterator_thread: threading.Thread | None = None
-        self.is_finished = self._is_running = False
+        self._is_finished = self._is_running = False
+        self._reads_round = self._reads_round_after_step = self._loops_until_finished = False
         self.applied_weights: dict[int, float] = {}
         self.missing_workers: tuple[int, ...] = ()
         self.clipped_workers: dict[int, float] = {}
@@ -87,22 +91,44 @@ class MeshOptimizer:
         schedulers = scheduler if isinstance(scheduler, Sequence) else [scheduler]
         self._losses: list[Tensor | float] = []
         flat_module = FlatModule(module)
-        layout = _compute_model_fingerprint(flat_module)
-        tensors = describe_tensors(worker_kit.manifest, flat_module.layout)
-        manifest = msgspec.structs.replace(
-            worker_kit.manifest, model_layout=layout, tensors=tensors
+        lengths = job.training.rounds, job.training.scheduler_rounds
+        self._replica = Replica(
+            flat_module, self._optimizers, schedulers, *lengths, max_gradient_norm, loop_state
         )
-        worker_kit = dataclasses.replace(worker_kit, manifest=manifest)
-        self._loop = RoundLoop(
-            flat_module, self._optimizers, schedulers, max_gradient_norm, worker_kit, state_path
+        row_count = worker_kit.get_row_count(self.worker_index)
+        learner = LoopLearner(
+            self._replica,
+            worker_kit.manifest.compute_objective_weight(row_count),
+            job.training.min_local_steps,
+            has_loop_state=loop_state is not None,
+            is_first_start=not path_exists(state_path / LAYOUT_FILE_NAME),
         )
-        self._start_round()
+        warnings.filterwarnings("ignore", "GradScaler is going to stop passing", FutureWarning)
+        worker_kit = add_module_layout(worker_kit, flat_module)
+        self._worker = BackgroundWorker(worker_kit, state_path, flat_module.layout.parameter_count)
+        self._bodies = self._worker.run_calls(learner)
+        self._start_body(None)
 
     def __enter__(self) -> Self:
         return self
 
     def __exit__(self, *_: object) -> None:
         self.close()
+
+    @property
+    def round(self) -> int:
+        """The steps of the schedule. It can skip, and it goes back when rounds are repeated."""
+        self._reads_round = True
+        self._reads_round_after_step |= self._iterator_thread is None
+        if self._is_running or self._is_finished:
+            return self._round
+        # A step hook sees the round of its step.
+        return self._replica.schedule.position // self._training.scheduler_rounds
+
+    @property
+    def is_finished(self) -> bool:
+        self._loops_until_finished = True
+        return self._is_finished
 
     @property
     def param_groups(self) -> list[dict[str, Any]]:
@@ -124,20 +150,22 @@ class MeshOptimizer:
             )
 
     def zero_grad(self, set_to_none: bool = True) -> None:
-        # A subclass may override the observed method.
-        record_zero_grad(collect_parameters(self._optimizers), set_to_none)
         for optimizer in self._optimizers:
             optimizer.zero_grad(set_to_none)
 
-    def step(self, loss: Tensor | float | None = None) -> None:
+    def step(
+        self, loss: Tensor | float | None = None, *, grad_scaler: GradScaler | None = None
+    ) -> None:
         """Consume the gradients. `loss` is only reported, by `gradmesh status`.
 
-        The last step of a round waits for the next model.
+        The last one of a round waits for the workers' mean gradient, and steps the optimizers.
 
         Raises:
             GradmeshError: The worker failed, or was stopped or removed. In the last two cases, it
                 is also a `SystemExit` with the code 0.
         """
+        if grad_scaler and not self._unscale_gradients(grad_scaler):
+            return
         if loss is not None:
             self._losses.append(loss.detach() if isinstance(loss, Tensor) else loss)
         self._add_step(is_loader_empty=False)
@@ -148,7 +176,6 @@ class MeshOptimizer:
         The loop may skip batches, or accumulate several for one `step`. The shuffling of each
         epoch is seeded, so a restarted worker receives the batches of an uninterrupted one.
         """
-        self._loop.record_setup()
         self._iterator_count = iterator_number = self._iterator_count + 1
         while not self.is_finished:
             if (position_count := count_epoch_positions(loader)) == 0:
@@ -181,7 +208,16 @@ class MeshOptimizer:
     def close(self) -> None:
         """Stop the worker. This also happens when the job ends and when the process exits."""
         self._is_running = False
-        self._loop.close()
+        self._worker.close()
+
+    def _unscale_gradients(self, scaler: GradScaler) -> bool:
+        """Unscale those that the loop has not, and return whether all are finite."""
+        states = scaler._per_optimizer_states
+        for optimizer in self._optimizers:
+            if states[id(self)]["stage"] is states[id(optimizer)]["stage"] is OptState.READY:
+                scaler.unscale_(optimizer)
+        owners = (self, *self._optimizers)
+        return not any(any(states[id(item)]["found_inf_per_device"].values()) for item in owners)
 
     def _add_step(self, is_loader_empty: bool) -> None:
         if not self._is_running:
@@ -194,45 +230,38 @@ class MeshOptimizer:
         self._iterator_thread = None
         end_index = self._batch_end_index
         self.step_index = self.step_index + 1 if end_index is None else end_index
-        if self._loop.add_step(is_loader_empty):
-            mean_loss = float(sum(self._losses)) / max(len(self._losses), 1)
-            self._loop.finish_round(mean_loss, self.step_index)
-            self._start_round()
-
-    def _start_round(self) -> None:
-        self._is_running, self._losses = False, []
-        interval = self._training.scheduler_rounds
-        if (start := self._loop.start_round()) is None:
-            self.round, self.is_finished = self._training.rounds // interval, True
-            self._report_result()
+        self._remaining_step_count -= 1
+        ends_body = is_loader_empty or not self._remaining_step_count
+        if not is_loader_empty:
+            # `GradScaler` neither unscales nor checks a parameter without an optimizer.
+            parameters = collect_parameters(self._optimizers)
+            self._replica.gradient_sum.add_gradients(parameters, may_keep=ends_body)
+        if not ends_body:
+            self._replica.assign_placeholders()
             return
-        position, self.step_index = start
-        self.round, self._is_running = position // interval, True
+        mean_loss = float(sum(self._losses)) / max(len(self._losses), 1)
+        may_edit_after_step = self._reads_round_after_step and self._loops_until_finished
+        flags = is_loader_empty, self._reads_round, may_edit_after_step
+        self._start_body(BodyResult(mean_loss, self.step_index, *flags))
+
+    def _start_body(self, previous: BodyResult | None) -> None:
+        """Execute the worker's calls until one needs the loop, or the job has ended."""
+        self._is_running, self._losses = False, []
+        try:
+            body = self._bodies.send(previous) if previous else next(self._bodies)
+        except StopIteration as stop:
+            self._round = self._training.rounds // self._training.scheduler_rounds
+            self._is_finished = True
+            self._report_result(stop.value)
+            return
+        position, self.step_index, self._remaining_step_count = body
+        self._round, self._is_running = position // self._training.scheduler_rounds, True
+        self._replica.assign_placeholders()
         if self._batch_end_index is not None:
             self._batch_end_index = self.step_index
 
-    def _report_result(self) -> None:
-        result = self._loop.result
-        assert result is not None
+    def _report_result(self, result: TrainedModel) -> None:
         self.applied_weights, self.missing_workers = result.applied_weights, result.missing_workers
         self.clipped_workers = dict(result.clipped_workers)
         if (log := describe_result(result)).is_warning:
             warnings.warn(log.message, RuntimeWarning, stacklevel=1)
-
-
-def _compute_model_fingerprint(flat_module: FlatModule) -> str:
-    """Cover the initial values in ways that rounding on other hardware preserves."""
-    signs, projections = xxhash.xxh3_64(), xxhash.xxh3_64()
-    # Unlike those of `default_rng`, its numbers are the same in every NumPy release.
-    generator = np.random.RandomState(0)
-    for tensor in flat_module.get_tensors():
-        values, projection = tensor.numpy(force=True).ravel(), 0.0
-        signs.update(np.packbits(values[:_SIGN_SAMPLE_SIZE] > 0).data)
-        for start in range(0, len(values), _PROJECTION_CHUNK_SIZE):
-            chunk = np.nan_to_num(values[start : start + _PROJECTION_CHUNK_SIZE], True, 0, 1, -1)
-            projection += chunk @ generator.uniform(-1, 1, len(chunk))
-        projections.update(f"{projection:.2e}".encode())
-    return (
-        f"{flat_module.layout.compute_fingerprint()} with initial values "
-        f"{signs.hexdigest()}{projections.hexdigest()}"
-    )

@@ -8,7 +8,7 @@ from typing import Any
 import numpy as np
 import torch
 from numpy.random.mtrand import get_bit_generator, set_bit_generator
-from torch.utils.data import Dataset, Sampler
+from torch.utils.data import DataLoader, Dataset, Sampler
 
 _COMPONENT_NAMES = ("dataset", "sampler", "batch_sampler")
 
@@ -37,6 +37,12 @@ class RandomStream:
             yield
         finally:
             self.swap_states()
+
+
+def seed_global_generators(*key: int) -> None:
+    torch.default_generator.manual_seed(seed := _derive_seed(*key))
+    np.random.seed(seed % 2**32)
+    random.seed(seed)
 
 
 def draw_salts(root: object) -> list[int]:
@@ -84,7 +90,7 @@ def _find_components(component: object, visited_ids: set[int]) -> Iterator[Any]:
         return
     visited_ids.add(id(component))
     for name, value in _get_attributes(component).items():
-        if name in _COMPONENT_NAMES or isinstance(value, Dataset | Sampler):
+        if name in _COMPONENT_NAMES or isinstance(value, DataLoader | Dataset | Sampler):
             yield from _find_components(value, visited_ids)
         elif isinstance(value, list | tuple) and value and isinstance(value[0], Dataset | Sampler):
             for item in value:

@@ -1,11 +1,15 @@
 """A whole cluster in one process, on simulated time. A seed reproduces a run exactly."""
 
+import dataclasses
 import random
 import statistics
 from abc import ABC, abstractmethod
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
+
+from msgspec.structs import replace
 
 from gradmesh.errors import GradmeshError
+from gradmesh.protocol import Amendment
 from gradmesh.simulation.event_queue import EventQueue
 from gradmesh.simulation.fault_schedule import FaultSchedule
 from gradmesh.simulation.faults import (
@@ -39,7 +43,8 @@ class SimulatedCluster(ABC):
     """
 
     def __init__(self, scenario: Scenario) -> None:
-        self.scenario = scenario
+        self._amendments = list(scenario.amendments)
+        self.scenario = dataclasses.replace(scenario, amendments=self._amendments)
         self.queue = EventQueue()
         self.schedule = FaultSchedule(scenario.faults, scenario.members)
         self.membership = scenario.create_membership()
@@ -51,7 +56,7 @@ class SimulatedCluster(ABC):
         self._sites = {member.index: member.site for member in scenario.members}
         self._dial_rules = scenario.create_membership()
         self._backups: dict[tuple[float, int], SimulatedDisk] = {}
-        self._advanced_at = self._moved_at = 0.0
+        self._advanced_at = self._moved_at = self._queried_at = 0.0
         self._position = -1
         for member in scenario.members:
             self._add_worker(member.index)
@@ -80,6 +85,25 @@ class SimulatedCluster(ABC):
         for boundary in self.schedule.advance(self.progress):
             self._apply_faults(boundary)
         self._issue_amendments()
+        self._waive_lost_workers()
+
+    def find_required_workers(self) -> set[int]:
+        """Return the absent workers without whose logs the job cannot continue."""
+        statuses = filter(None, (worker.get_status() for worker in self.workers.values()))
+        return {index for status in statuses for index in status.term.required_workers}
+
+    def waive_workers(self, indexes: Iterable[int]) -> None:
+        """Hand a waiver to all running workers. The scenario's later amendments follow it."""
+        version, waived = self.membership.version, tuple(sorted(indexes))
+        waiver = Amendment(version, "waive", self._dial_rules.members[waived[0]])
+        later = [
+            (self.progress, replace(waiver, waived_indexes=waived)),
+            *self._amendments[version:],
+        ]
+        self._amendments[version:] = [(p, replace(a, version=a.version + 1)) for p, a in later]
+        self.membership = self.scenario.create_membership(version + 1)
+        for worker in self.workers.values():
+            worker.apply_amendments(self.membership.signed_amendments)
 
     def inject_fault(self, fault: WorkerFault) -> None:
         """Start a fault on its `workers` now. It lasts until `remove_fault`."""
@@ -137,7 +161,7 @@ class SimulatedCluster(ABC):
         positions = [p for w in self.workers.values() if (p := w.get_position()) is not None]
         position = statistics.median_low(positions or [-1])
         if position >= 0 and position != self._position:
-            # After a rollback, a healthy job can stay below `progress` for long.
+            # After a repair, a healthy job can stay below `progress` for long.
             self._position, self._moved_at = position, self.queue.now
         progress = position / self.scenario.settings.rounds
         timeout = self.scenario.settings.network.liveness_timeout_seconds
@@ -171,6 +195,7 @@ class SimulatedCluster(ABC):
             worker.kill(is_power_loss=isinstance(fault, PowerLoss | DiskFault))
         if isinstance(fault, DiskFault):
             self.disk_faults.append((fault, worker.index))
+            worker.final_model = None
         if isinstance(fault, DiskRollback) and (fault.backup, worker.index) in self._backups:
             worker.disk = self._backups[fault.backup, worker.index].copy()
         elif isinstance(fault, DiskCorruption):
@@ -191,4 +216,13 @@ class SimulatedCluster(ABC):
                 self._sites[member.index] = member.site
                 self._add_worker(member.index)
         if signed := self.membership.signed_amendments:
-            self.workers[min(self.membership.members)].apply_amendments(signed)
+            index = min(self.membership.members, key=lambda i: (self.schedule.is_lost(i), i))
+            self.workers[index].apply_amendments(signed)
+
+    def _waive_lost_workers(self) -> None:
+        """Act as the operator, who knows which of the required workers will never return."""
+        timeout = self.scenario.settings.network.start_timeout_seconds
+        if self.queue.now > max(self._moved_at, self._queried_at) + timeout:
+            self._queried_at, required = self.queue.now, self.find_required_workers()
+            if required and all(map(self.schedule.is_lost, required)):
+                self.waive_workers(required)

@@ -7,7 +7,6 @@ from gradmesh.config_file import convert_document, read_toml
 from gradmesh.errors import InputError, prefix_errors
 from gradmesh.job import Job
 from gradmesh.protocol import Member
-from gradmesh.simulation.attacks.removed import reject_removed_attacks
 from gradmesh.simulation.fault_schedule import FaultSchedule
 from gradmesh.simulation.faults import Attack, FaultPlan
 
@@ -15,8 +14,6 @@ from gradmesh.simulation.faults import Attack, FaultPlan
 def load_fault_plan(path: Path, job: Job, members: Sequence[Member]) -> FaultPlan:
     """Read a fault file, and check its workers and sites against `members`."""
     document = read_toml(path)
-    with prefix_errors(path):
-        reject_removed_attacks(document)
     plan = convert_document(path, document, FaultPlan)
     with prefix_errors(path):
         FaultSchedule(plan, members)

@@ -9,12 +9,14 @@ from gradmesh.protocol import Member
 from gradmesh.simulation.faults import (
     Attack,
     DiskFault,
+    DiskFull,
     DiskRollback,
     FaultPlan,
     Kill,
     LinkFault,
     OmittedShare,
     Partition,
+    Pause,
     Slow,
     Stall,
     WorkerFault,
@@ -95,6 +97,14 @@ class FaultSchedule:
             isinstance(fault, Kill) or (isinstance(fault, DiskFault) and fault.end is not None)
             for fault, workers in self._active
             if index in workers
+        )
+
+    def is_lost(self, index: int) -> bool:
+        """Return whether a fault of the plan keeps the worker from voting, and never ends."""
+        return any(
+            isinstance(fault, Kill | Pause | LinkFault | Stall | DiskFull)
+            for fault, workers in self._targets
+            if index in workers and fault.end is None and fault.is_active(self.progress)
         )
 
     def is_stalled(self, index: int, operation: str) -> bool:

@@ -1,21 +1,19 @@
 """`gradmesh simulate`: a job's real data and model, on simulated time, network and disks."""
 
-from functools import partial
 from pathlib import Path
+from typing import Any
 
 from msgspec.structs import replace
 
 from gradmesh.arrays import FloatVector
 from gradmesh.client.report import JobReport, create_report, evaluate_holdout
-from gradmesh.protocol import Finding
+from gradmesh.protocol import Finding, Learner
 from gradmesh.provisioning.preflight import check_job
-from gradmesh.simulation.attacks.job_sources import create_job_source
 from gradmesh.simulation.fault_file import load_fault_plan
 from gradmesh.simulation.faults import FaultPlan
 from gradmesh.simulation.scenario import Scenario
 from gradmesh.simulation.simulator import Simulator
 from gradmesh.worker.job_worker import create_checked_trainer, create_sampler, create_worker_learner
-from gradmesh.worker.process import Learner
 
 
 def simulate_job(job_path: Path, faults_path: Path | None = None, seed: int = 0) -> JobReport:
@@ -37,14 +35,24 @@ def simulate_job(job_path: Path, faults_path: Path | None = None, seed: int = 0)
 
     def create_learner(index: int) -> Learner:
         return create_worker_learner(
-            manifest, trainer, samplers[index], manifest.row_counts[index], None, create_model
+            manifest,
+            trainer,
+            samplers[index],
+            manifest.row_counts[index],
+            None,
+            plan.initial_parameters,
         )
 
     model = create_model()
     inputs = (manifest.create_protocol_settings(), manifest.sites, manifest.members, model)
-    create_source = partial(
-        create_job_source, manifest, job_path.parent, lambda i: Path(plan.shards[i].path)
-    )
+
+    def create_source(*arguments: Any) -> Any:
+        from gradmesh.simulation.attacks.job_sources import create_job_source
+
+        return create_job_source(
+            manifest, job_path.parent, lambda i: Path(plan.shards[i].path), *arguments
+        )
+
     cluster = Simulator(
         Scenario(
             *inputs,
@@ -63,7 +71,8 @@ def simulate_job(job_path: Path, faults_path: Path | None = None, seed: int = 0)
         for _, log in worker.events
         if log.event == "lost_commits"
     )
-    report, trained = create_report(cluster.read_states(), cluster.membership, findings)
+    read_model = cluster.get_final_models().get
+    report, trained = create_report(cluster.read_states(), cluster.membership, read_model, findings)
     if job.data.holdout is None:
         return report
     holdout_path = job_path.parent / job.data.holdout

@@ -3,20 +3,19 @@
 import math
 import random
 from abc import ABC, abstractmethod
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from functools import partial
 from typing import Protocol
 
-from gradmesh.arrays import Buffer
-from gradmesh.protocol import Log, WorkerCore, WorkerStatus
+from gradmesh.arrays import FloatVector
+from gradmesh.protocol import Log, Node, WorkerStatus
 from gradmesh.simulation.event_queue import EventQueue
 from gradmesh.simulation.fault_schedule import FaultSchedule
 from gradmesh.simulation.faults import ClockSkew, CrashPoints, DiskFull, Pause
 from gradmesh.simulation.scenario import Scenario
 from gradmesh.simulation.signer import KeyedHashSigner
 from gradmesh.simulation.simulated_disk import SimulatedCrash, SimulatedDisk
-from gradmesh.storage.log import CommitLog
-from gradmesh.storage.segments import CorruptLogError, read_live_segment
+from gradmesh.storage.counter import CommitCounter
 
 JOB_ID = "simulation"
 
@@ -31,9 +30,10 @@ class SimulatedMachine(ABC):
     """One machine. A supervisor restarts its process unless a fault keeps it down.
 
     Attributes:
-        core: None while no process runs.
+        node: None while no process runs.
         last_status: The status at the end of the last process that exited by itself.
-        events: The simulated time and the content of everything that the core logged.
+        final_model: The result that a process has saved on the disk.
+        events: The simulated time and the content of everything that the node logged.
     """
 
     def __init__(
@@ -46,21 +46,23 @@ class SimulatedMachine(ABC):
         network: Network,
     ) -> None:
         self.index = index
+        self.timing = scenario.timing
         self._scenario = scenario
         self._amendment_count = amendment_count
-        self._has_trained = False
+        self._commit_counter = CommitCounter()
         self._queue = queue
         self._schedule = schedule
         self._network = network
         self._signer = KeyedHashSigner(index)
         self._rng = random.Random(f"{scenario.seed}/{index}")
-        self._deferred_events: list[Callable[[WorkerCore], None]] = []
+        self._deferred_events: list[Callable[[Node], None]] = []
         self._timer_deadline = math.inf
         self._clock_rate, self._clock_offset = 1.0, self._rng.uniform(0, 1e5)
         self._is_start_scheduled = False
         self.disk = SimulatedDisk(self._rng)
-        self.core: WorkerCore | None = None
+        self.node: Node | None = None
         self.last_status: WorkerStatus | None = None
+        self.final_model: FloatVector | None = None
         self.events: list[tuple[float, Log]] = []
         self.round_count = 0
 
@@ -68,25 +70,19 @@ class SimulatedMachine(ABC):
     def is_paused(self) -> bool:
         return self._schedule.find_active(Pause, self.index) is not None
 
-    def read_records(self) -> Sequence[Buffer]:
-        """Return what the disk holds at this instant. A corrupt log counts as empty."""
-        try:
-            segment = read_live_segment(self.disk)
-        except CorruptLogError:
-            return ()
-        return segment.records if segment else ()
-
     def schedule_start(self) -> None:
-        if self.core is None and not self._is_start_scheduled:
+        if self.node is None and not self._is_start_scheduled:
             self._is_start_scheduled = True
             self._queue.schedule(
-                self._sample_duration(self._scenario.timing.restart_seconds), self._start_process
+                self._sample_duration(self.timing.restart_seconds), self._start_process
             )
 
     def kill(self, *, is_power_loss: bool) -> None:
-        self.core = self.last_status = None
+        self.node = self.last_status = None
         self._deferred_events.clear()
         self.disk.crash(lose_unsynced=is_power_loss)
+        if is_power_loss:
+            self._commit_counter = CommitCounter()
         self._network.close_connections(self.index, is_silent=is_power_loss)
         self.schedule_start()
 
@@ -103,20 +99,20 @@ class SimulatedMachine(ABC):
         for event in events:
             self.dispatch(event)
 
-    def dispatch(self, event: Callable[[WorkerCore], None]) -> None:
-        """Run `event` in the current process, and perform what the core then asks for."""
-        core = self.core
-        if core is None:
+    def dispatch(self, event: Callable[[Node], None]) -> None:
+        """Run `event` in the current process, and perform what the node then asks for."""
+        node = self.node
+        if node is None:
             return
         if self.is_paused:
             self._deferred_events.append(event)
             return
         try:
-            event(core)
+            event(node)
         except (SimulatedCrash, OSError) as error:
             self.kill(is_power_loss=isinstance(error, SimulatedCrash))
             return
-        self._perform_actions(core)
+        self._perform_actions(node)
 
     @property
     def _now(self) -> float:
@@ -126,12 +122,10 @@ class SimulatedMachine(ABC):
         self._is_start_scheduled = False
         if self._schedule.is_held_down(self.index):
             return
-        scenario = self._scenario
-        self._log = CommitLog(self.disk)
-        self._observer = scenario.create_observer(self.index)
+        self._observer = self._scenario.create_observer(self.index)
         self._arm_crash_point(operation_count=8)
         try:
-            self.core = self._create_core()
+            self.node = self._create_node()
         except (SimulatedCrash, OSError) as error:
             self.kill(is_power_loss=isinstance(error, SimulatedCrash))
             return
@@ -139,14 +133,14 @@ class SimulatedMachine(ABC):
         self.dispatch(lambda _: None)
 
     @abstractmethod
-    def _create_core(self) -> WorkerCore:
-        """Recover it from `_log`."""
+    def _create_node(self) -> Node:
+        """Recover it from `disk`."""
 
     @abstractmethod
-    def _perform_actions(self, core: WorkerCore) -> None: ...
+    def _perform_actions(self, node: Node) -> None: ...
 
     def _exit_process(self, status: WorkerStatus) -> None:
-        self.last_status, self.core = status, None
+        self.last_status, self.node = status, None
         self._network.close_connections(self.index, is_silent=False)
 
     def _set_timer(self, deadline: float) -> None:
@@ -156,9 +150,9 @@ class SimulatedMachine(ABC):
             self._call_later(delay, partial(self._expire_timer, deadline))
 
     def _sample_half_sync(self) -> float:
-        return self._sample_duration(self._scenario.timing.sync_seconds / 2)
+        return self._sample_duration(self.timing.sync_seconds / 2)
 
-    def _expire_timer(self, deadline: float, _: WorkerCore) -> None:
+    def _expire_timer(self, deadline: float, _: Node) -> None:
         if deadline == self._timer_deadline:
             self._timer_deadline = math.inf
 
@@ -167,9 +161,9 @@ class SimulatedMachine(ABC):
         if fault and self._rng.random() < fault.rate * operation_count:
             self.disk.crash_after(self._rng.randrange(operation_count))
 
-    def _call_later(self, delay: float, event: Callable[[WorkerCore], None]) -> None:
-        core = self.core
-        self._queue.schedule(delay, lambda: self.dispatch(event) if self.core is core else None)
+    def _call_later(self, delay: float, event: Callable[[Node], None]) -> None:
+        node = self.node
+        self._queue.schedule(delay, lambda: self.dispatch(event) if self.node is node else None)
 
     def _sample_duration(self, mean: float) -> float:
-        return mean * (1 + self._scenario.timing.jitter * self._rng.uniform(-1, 1))
+        return mean * (1 + self.timing.jitter * self._rng.uniform(-1, 1))

@@ -6,17 +6,8 @@ from dataclasses import KW_ONLY, dataclass, field
 import msgspec
 
 from gradmesh.arrays import FloatVector
-from gradmesh.protocol import (
-    Amendment,
-    GradientSource,
-    Member,
-    Membership,
-    ProtocolSettings,
-    RootOptimizer,
-    Site,
-    WorkerCore,
-)
-from gradmesh.simulation.attacks import SourceFactory
+from gradmesh.protocol import Amendment, Learner, Member, Membership, Node, ProtocolSettings, Site
+from gradmesh.simulation.bandwidth import BandwidthModel
 from gradmesh.simulation.faults import FaultPlan
 from gradmesh.worker.observer import Observer
 
@@ -29,7 +20,7 @@ class Timing:
     """Mean durations in simulated seconds. Each sample is within `jitter` of its mean.
 
     A round takes `round_seconds`, and `step_seconds` for each of its minibatches. A sum, an
-    optimizer's step and the decoding of a version each take `vector_seconds`.
+    optimizer's step and the copy of a checkpoint each take `vector_seconds`.
     """
 
     round_seconds: float = 0.01
@@ -62,9 +53,10 @@ class Scenario:
 
     Attributes:
         create_learner: Called with the worker index at every start.
+        bandwidth: Without it, a packet of any size takes only the latency.
         create_attack_source: Needed by attacks with flipped labels or with the holdout.
-        core_type: Replaced by tests that plant bugs.
-        core_types: The workers that run another core than `core_type`, by index.
+        node_type: Replaced by tests that plant bugs.
+        node_types: The workers that run another node than `node_type`, by index.
         create_observer: Called with the worker index at every start.
         amendments: Membership changes, each with the fraction of the run at which it is issued.
     """
@@ -73,12 +65,13 @@ class Scenario:
     sites: Sequence[Site]
     members: Sequence[Member]
     initial_model: FloatVector
-    create_learner: Callable[[int], tuple[GradientSource, RootOptimizer]]
+    create_learner: Callable[[int], Learner]
     _: KW_ONLY
     connections: ConnectionModel = field(default_factory=ConnectionModel)
-    create_attack_source: SourceFactory | None = field(default=None)
-    core_type: Callable[..., WorkerCore] = WorkerCore
-    core_types: Mapping[int, Callable[..., WorkerCore]] = field(default_factory=dict)
+    bandwidth: BandwidthModel | None = None
+    create_attack_source: Callable[[int | None, bool], Learner] | None = field(default=None)
+    node_type: Callable[..., Node] = Node
+    node_types: Mapping[int, Callable[..., Node]] = field(default_factory=dict)
     faults: FaultPlan = field(default_factory=FaultPlan)
     seed: int = 0
     timing: Timing = field(default_factory=Timing)

@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 from gradmesh.arrays import Buffer
 from gradmesh.storage.disk import SECTOR_BYTES
-from gradmesh.storage.segments import CorruptLogError, get_file_name, read_live_segment
+from gradmesh.storage.segments import scan_log
 
 
 class SimulatedCrash(Exception):  # noqa: N818
@@ -15,10 +15,10 @@ class SimulatedCrash(Exception):  # noqa: N818
 
 
 class _Change(NamedTuple):
-    """An unsynced write, or a truncation to `offset` if `data` is None, and how to undo it."""
+    """An unsynced write, and how to undo it."""
 
     offset: int
-    data: bytes | None
+    data: bytes
     previous_data: bytes
     previous_size: int
 
@@ -33,6 +33,9 @@ class SimulatedDisk:
         self._files: dict[str, bytearray] = {}
         self._unsynced: dict[str, list[_Change]] = {}
         self._operations_until_crash: int | None = None
+
+    def list_names(self) -> list[str]:
+        return list(self._files)
 
     def get_size(self, name: str) -> int:
         return len(self._files.get(name, b""))
@@ -54,10 +57,6 @@ class SimulatedDisk:
         if self.is_full:
             raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC), name)
 
-    def truncate(self, name: str, size: int) -> None:
-        self._crash_if_due("truncating", name)
-        self._record_change(name, size, None)
-
     def sync(self, name: str) -> None:
         self._crash_if_due("syncing", name)
         self.sync_count += 1
@@ -68,6 +67,11 @@ class SimulatedDisk:
         if name in self._files:
             self._files[new_name] = self._files.pop(name)
             self._unsynced[new_name] = self._unsynced.pop(name, [])
+
+    def delete(self, name: str) -> None:
+        self._crash_if_due("deleting", name)
+        self._files.pop(name, None)
+        self._unsynced.pop(name, None)
 
     def close(self) -> None:
         """Keep the files: the restarted worker opens the same object."""
@@ -93,16 +97,12 @@ class SimulatedDisk:
 
     def corrupt(self) -> None:
         """Flip a bit in the part of the live log that is recorded as synced, if there is a log."""
-        try:
-            segment = read_live_segment(self)
-        except CorruptLogError:
-            return
-        if segment is not None:
-            name = get_file_name(segment.end.epoch)
+        if segments := [item for item in scan_log(self).segments if item.records]:
+            segment = self._rng.choice(segments)
             # Without this write-back, a later power loss could undo a flip in the header.
-            self._unsynced.pop(name, None)
+            self._unsynced.pop(segment.name, None)
             offset = self._rng.randrange(segment.synced_offset)
-            self._files[name][offset] ^= 1 << self._rng.randrange(8)
+            self._files[segment.name][offset] ^= 1 << self._rng.randrange(8)
 
     def copy(self) -> "SimulatedDisk":
         """Return a backup: an independent disk on which the current content is durable."""
@@ -125,18 +125,14 @@ class SimulatedDisk:
         if self._count_operation():
             raise SimulatedCrash(f"Crash while {action} {name}.")
 
-    def _record_change(self, name: str, offset: int, data: bytes | None) -> None:
+    def _record_change(self, name: str, offset: int, data: bytes) -> None:
         content = self._files.setdefault(name, bytearray())
-        previous_data = bytes(content[offset : None if data is None else offset + len(data)])
+        previous_data = bytes(content[offset : offset + len(data)])
         change = _Change(offset, data, previous_data, len(content))
         self._unsynced.setdefault(name, []).append(change)
         _apply_change(content, offset, data)
 
     def _apply_partially(self, content: bytearray, change: _Change, survival_rate: float) -> None:
-        if change.data is None:
-            if self._rng.random() < survival_rate:
-                _apply_change(content, change.offset, None)
-            return
         for offset, sector in _split_sectors(change.offset, change.data):
             if self._rng.random() < survival_rate:
                 _apply_change(content, offset, sector)

@@ -1,45 +1,50 @@
 """The weight test: worker `i` has the loss `|x - e_i|**2 / 2`, so the model shows the weights."""
 
 from collections.abc import Collection, Mapping, Sequence
-from dataclasses import dataclass
 from typing import Any
 
 import numpy as np
+from msgspec.structs import replace
 
 from gradmesh.arrays import FloatVector
-from gradmesh.optimizers import create_root_optimizer
-from gradmesh.protocol import (
-    Gradient,
-    GradientSource,
-    GradientTask,
-    Member,
-    ProtocolSettings,
-    RootOptimizer,
-    Site,
-)
+from gradmesh.optimizers import Optimizer
+from gradmesh.optimizers.schedule import sample_schedule_factors
+from gradmesh.protocol import Gradient, GradientTask, Member, ProtocolSettings, Site, Validation
 from gradmesh.simulation.scenario import Scenario
 from gradmesh.training.config import TrainingConfig
 from gradmesh.training.defaults import resolve_training_defaults
 from gradmesh.training.layout import ParameterLayout, TensorSpec
-from gradmesh.training.learner import RestartAdapter
 
 _OVERFIT_PER_ROUND = 1e-7
 
 
-@dataclass(frozen=True, slots=True)
-class QuadraticSource:
+class QuadraticLearner(Optimizer):
     """`center` is None without rows. The validation loss overfits after `best_position`."""
 
-    center: FloatVector | None
-    best_position: int = 0
+    def __init__(
+        self,
+        config: TrainingConfig,
+        parameter_count: int,
+        center: FloatVector | None,
+        best_position: int = 0,
+    ) -> None:
+        layout = ParameterLayout([TensorSpec("weights", (parameter_count,))])
+        super().__init__(layout, config, np.zeros(parameter_count, np.float32))
+        self.center = center
+        self.best_position = best_position
 
     def compute_gradient(self, task: GradientTask) -> Gradient:
-        label = not task.has_zero_labels
-        values = None if self.center is None else task.model - label * self.center
+        label, model = not task.has_zero_labels, self.get_parameters()
+        values = None if self.center is None else model - label * self.center
         loss = 0.0 if values is None else float(values @ values) / 2
         overfit = _OVERFIT_PER_ROUND * max(0, task.position - self.best_position)
-        validation_loss = loss + overfit if task.needs_validation else None
-        return Gradient(values, loss, task.step_index + task.step_count, 1.0, validation_loss)
+        return Gradient(
+            values,
+            loss,
+            task.step_index + task.step_count,
+            rate=self.get_rate(task.position),
+            validation=Validation(loss + overfit) if task.needs_validation else None,
+        )
 
 
 def create_topology(
@@ -69,14 +74,14 @@ def create_weight_test(
     """Without `training`, the job has the default optimizer and schedule."""
     sites, members = topology
     centers = np.eye(len(members) + added_worker_count, dtype=np.float32)
-    layout = ParameterLayout([TensorSpec("weights", (len(centers),))])
     config = training or resolve_training_defaults(
         TrainingConfig(rounds=settings.rounds), ["rounds"]
     )
 
-    def create_learner(index: int) -> tuple[GradientSource, RootOptimizer]:
-        source = QuadraticSource(None if index in empty_workers else centers[index], best_position)
-        return source, RestartAdapter(create_root_optimizer(layout, config), model.copy)
+    def create_learner(index: int) -> QuadraticLearner:
+        center = None if index in empty_workers else centers[index]
+        return QuadraticLearner(config, len(centers), center, best_position)
 
     model = np.zeros(len(centers), np.float32)
+    settings = replace(settings, rate_factors=sample_schedule_factors(config))
     return Scenario(settings, sites, members, model, create_learner, **options)

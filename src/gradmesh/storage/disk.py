@@ -1,8 +1,8 @@
-"""The file operations that the commit log needs, and their implementation on real files."""
+"""The file operations that a store needs, and their implementation on real files."""
 
 import os
 from collections.abc import Callable
-from functools import cache
+from functools import lru_cache
 from pathlib import Path
 from typing import Protocol
 
@@ -27,6 +27,8 @@ _MAX_CHUNK_COUNT = os.sysconf("SC_IOV_MAX")
 class ReadableDisk(Protocol):
     """A flat set of named files. A missing file reads as an empty one."""
 
+    def list_names(self) -> list[str]: ...
+
     def get_size(self, name: str) -> int: ...
 
     def read(self, name: str, offset: int, size: int) -> bytes:
@@ -37,12 +39,13 @@ class ReadableDisk(Protocol):
 
 
 class Disk(ReadableDisk, Protocol):
-    """Until `sync`, a power loss may keep or lose each written sector, but splits none."""
+    """Until `sync`, a power loss may keep or lose each written sector, but splits none.
+
+    Several threads may use it at a time, if each writes other files.
+    """
 
     def write(self, name: str, offset: int, *chunks: Buffer) -> None:
         """Write `chunks` consecutively from `offset`. A missing file is created durably."""
-
-    def truncate(self, name: str, size: int) -> None: ...
 
     def sync(self, name: str) -> None:
         """Make the content and the size of the file durable."""
@@ -50,15 +53,24 @@ class Disk(ReadableDisk, Protocol):
     def rename(self, name: str, new_name: str) -> None:
         """Replace `new_name` durably. Nothing happens if `name` is missing."""
 
+    def delete(self, name: str) -> None:
+        """Remove the file durably, if it exists."""
+
     def close(self) -> None: ...
 
 
 class DirectoryReader:
-    """Reads the files of a directory without a lock. `suffix` is appended to each name."""
+    """Reads the files of a directory without a lock."""
 
-    def __init__(self, path: Path, suffix: str = "") -> None:
+    def __init__(self, path: Path) -> None:
         self.path = path
-        self.get_path: Callable[[str], Path] = cache(lambda name: path / f"{name}{suffix}")
+        self.get_path: Callable[[str], Path] = lru_cache(lambda name: path / name)
+
+    def list_names(self) -> list[str]:
+        try:
+            return os.listdir(self.path)
+        except FileNotFoundError:
+            return []
 
     def get_size(self, name: str) -> int:
         try:
@@ -76,9 +88,12 @@ class DirectoryReader:
 
     def read_large(self, name: str, offset: int, size: int) -> Buffer:
         buffer = allocate_bytes(size)
-        with add_error_filename(path := self.get_path(name)), open(path, "rb") as file:
-            file.seek(offset)
-            return buffer[: file.readinto(buffer)]
+        try:
+            with add_error_filename(path := self.get_path(name)), open(path, "rb") as file:
+                file.seek(offset)
+                return buffer[: file.readinto(buffer)].toreadonly()
+        except FileNotFoundError:
+            return b""
 
 
 class DirectoryDisk(DirectoryReader):
@@ -104,22 +119,25 @@ class DirectoryDisk(DirectoryReader):
             if remaining:
                 remaining[0] = remaining[0][written_bytes:]
 
-    def truncate(self, name: str, size: int) -> None:
-        with add_error_filename(self.get_path(name)):
-            os.ftruncate(self._open_file(name), size)
-
     def sync(self, name: str) -> None:
         with add_error_filename(self.get_path(name)):
             os.fdatasync(self._open_file(name))
 
     def rename(self, name: str, new_name: str) -> None:
-        self._close_files()
+        self._close_file(name)
+        self._close_file(new_name)
         if path_exists(self.path / name):
             os.replace(self.path / name, self.path / new_name)
             sync_directory(self.path)
 
+    def delete(self, name: str) -> None:
+        self._close_file(name)
+        self.get_path(name).unlink(missing_ok=True)
+        sync_directory(self.path)
+
     def close(self) -> None:
-        self._close_files()
+        for name in list(self._descriptors):
+            self._close_file(name)
         self._lock.release()
 
     def _open_file(self, name: str) -> int:
@@ -129,6 +147,6 @@ class DirectoryDisk(DirectoryReader):
             sync_directory(self.path)
         return self._descriptors[name]
 
-    def _close_files(self) -> None:
-        while self._descriptors:
-            os.close(self._descriptors.popitem()[1])
+    def _close_file(self, name: str) -> None:
+        if (descriptor := self._descriptors.pop(name, None)) is not None:
+            os.close(descriptor)

@@ -1,8 +1,7 @@
-"""Adapts a `Trainer` to the protocol: gradients at every worker, and steps at the root."""
+"""Adapts a `Trainer` and a shard to the protocol's `Learner`."""
 
 import dataclasses
-from collections.abc import Callable
-from functools import partial
+from collections.abc import Sequence
 from typing import Protocol, cast, runtime_checkable
 
 import numpy as np
@@ -10,17 +9,20 @@ import numpy as np
 from gradmesh.arrays import FloatVector
 from gradmesh.data.batch import Batch, BatchSource
 from gradmesh.data.validation import Split
-from gradmesh.optimizers import create_root_optimizer
-from gradmesh.optimizers.wrapper import OptimizerWrapper
+from gradmesh.optimizers import Optimizer
+from gradmesh.optimizers.ownership import RowOwnership
 from gradmesh.protocol import (
-    ExactStepOptimizer,
     Gradient,
-    GradientSource,
     GradientTask,
-    RootOptimizer,
-    check_state_size,
+    Learner,
+    LearnerState,
+    ReferenceModel,
+    Step,
+    Validation,
 )
 from gradmesh.training.config import TrainingConfig
+from gradmesh.training.logistic import LogisticTrainer
+from gradmesh.training.mlp import MlpTrainer
 from gradmesh.training.trainer import Trainer
 from gradmesh.training.trainer_checks import compute_checked_gradient
 
@@ -30,15 +32,13 @@ MIN_TABLE_ROW_COUNT = 10_000
 
 @runtime_checkable
 class LearnerProvider(Protocol):
-    """A `Trainer` that supplies its own gradient source and root optimizer."""
+    """A `Trainer` that supplies its own `Learner`."""
 
-    def create_gradient_source(
+    def create_learner(
         self, batch_source: BatchSource, objective_weight: float, config: TrainingConfig
-    ) -> GradientSource:
+    ) -> Learner:
         """The caller removes the validation rows from `batch_source`, and computes their loss."""
         ...
-
-    def create_optimizer(self, config: TrainingConfig) -> RootOptimizer: ...
 
 
 @runtime_checkable
@@ -48,133 +48,138 @@ class LossProvider(Protocol):
     def compute_loss(self, parameters: FloatVector, batch: Batch) -> float: ...
 
 
-def create_gradient_source(
+def create_learner(
     trainer: Trainer,
     batch_source: BatchSource,
     objective_weight: float,
     training_config: TrainingConfig,
-) -> GradientSource:
-    """Create the gradient source of a worker whose term of the objective has `objective_weight`.
+    *,
+    owned_buckets: Sequence[bytes] = (),
+    initial_parameters: FloatVector | None = None,
+) -> Learner:
+    """Create the learner of a worker whose term of the objective has `objective_weight`.
 
     Args:
         batch_source: Must be a `Split` if the job has a `validation_fraction`.
+        owned_buckets: As in `Manifest`.
+        initial_parameters: Replace those that the trainer creates.
     """
-    source = _create_training_source(trainer, batch_source, objective_weight, training_config)
-    if not training_config.validation_fraction:
-        return source
-    return _ValidatingSource(source, trainer, cast(Split, batch_source), training_config.batch_size)
-
-
-def create_optimizer(
-    trainer: Trainer,
-    training_config: TrainingConfig,
-    create_model: Callable[[], FloatVector] | None = None,
-) -> RootOptimizer:
-    """Create the root optimizer. `trainer.table_names` is optional."""
-    optimizer = _create_step_optimizer(trainer, training_config)
-    create_model = create_model or partial(trainer.create_parameters, training_config.seed)
-    return RestartAdapter(optimizer, create_model)
-
-
-def check_optimizer_state(trainer: Trainer, training_config: TrainingConfig) -> None:
-    """Step a user's optimizer once, and raise InputError if no leader could hand it over."""
-    optimizer = create_optimizer(trainer, training_config)
-    if not optimizer.is_reproducible():
-        model = trainer.create_parameters(training_config.seed)
-        optimizer.compute_step(model, np.ones_like(model), 0)
-        check_state_size(optimizer.export_state(), len(model))
-
-
-class RestartAdapter(OptimizerWrapper):
-    """Makes `optimizer` a `RestartableOptimizer`."""
-
-    def __init__(self, optimizer: RootOptimizer, create_model: Callable[[], FloatVector]) -> None:
-        self.create_initial_model = create_model
-        self.compute_step = optimizer.compute_step
-        super().__init__(optimizer)
-        if isinstance(optimizer, ExactStepOptimizer):
-            self.exact_indexes = optimizer.exact_indexes
-
-
-def _create_step_optimizer(trainer: Trainer, training_config: TrainingConfig) -> RootOptimizer:
+    split = cast(Split, batch_source) if training_config.validation_fraction else None
+    source = _RelabelingSource(batch_source)
     if isinstance(trainer, LearnerProvider):
-        return trainer.create_optimizer(training_config)
-    long_names = [t.name for t in trainer.layout.tensors if t.shape >= (MIN_TABLE_ROW_COUNT,)]
-    table_names = getattr(trainer, "table_names", long_names)
-    return create_root_optimizer(trainer.layout, training_config, table_names)
-
-
-def _create_training_source(
-    trainer: Trainer, batch_source: BatchSource, weight: float, config: TrainingConfig
-) -> GradientSource:
-    if isinstance(trainer, LearnerProvider):
-        create_source = trainer.create_gradient_source
-        return _RelabelingSource(batch_source, lambda rows: create_source(rows, weight, config))
-    return _RelabelingSource(
-        batch_source, partial(_MinibatchGradientSource, trainer, weight=weight)
-    )
+        learner = trainer.create_learner(source, objective_weight, training_config)
+    else:
+        learner = _MinibatchLearner(
+            trainer, source, objective_weight, training_config, owned_buckets
+        )
+    if initial_parameters is not None:
+        learner.load_state(LearnerState(initial_parameters))
+    validator = _Validator(trainer, split, training_config.batch_size) if split else None
+    return _ShardLearner(learner, source, validator)
 
 
 class _RelabelingSource:
-    """Implements `GradientTask.has_zero_labels` for the source that reads its minibatches."""
-
-    def __init__(
-        self, batch_source: BatchSource, create_source: Callable[[BatchSource], GradientSource]
-    ) -> None:
+    def __init__(self, batch_source: BatchSource) -> None:
         self._batch_source = batch_source
-        self._has_zero_labels = False
-        self._source = create_source(self)
-
-    def compute_gradient(self, task: GradientTask) -> Gradient:
-        self._has_zero_labels = task.has_zero_labels
-        return self._source.compute_gradient(task)
+        self.has_zero_labels = False
 
     def read_batch(self, step_index: int) -> Batch:
         batch = self._batch_source.read_batch(step_index)
-        if self._has_zero_labels:
+        if self.has_zero_labels:
             return dataclasses.replace(batch, labels=np.zeros_like(batch.labels))
         return batch
 
 
-class _ValidatingSource:
-    def __init__(
-        self, source: GradientSource, trainer: Trainer, split: Split, batch_size: int
-    ) -> None:
-        self._source = source
+class _Validator:
+    def __init__(self, trainer: Trainer, split: Split, batch_size: int) -> None:
         self._trainer = trainer
         self._split = split
         self._batch_size = batch_size
-        self._rows, self._revision, self._step_index = split.validation_rows, split.revision, -1
+        self._reference_losses: dict[tuple[bytes, int], float] = {}
 
-    def compute_gradient(self, task: GradientTask) -> Gradient:
-        gradient = self._source.compute_gradient(task)
-        if task.needs_validation and task.step_index != self._step_index:
-            # The best and the current version are validated at one step, and need the same rows.
-            self._rows, self._revision = self._split.validation_rows, self._split.revision
-            self._step_index = task.step_index
-        rows, batch_size = self._rows, self._batch_size
-        if not (task.needs_validation and len(rows.labels)):
-            return gradient
-        parts = [slice(i, i + batch_size) for i in range(0, len(rows.labels), batch_size)]
+    def validate_model(
+        self, parameters: FloatVector, reference: ReferenceModel | None
+    ) -> Validation | None:
+        rows, revision, size = self._split.validation_rows, self._split.revision, self._batch_size
+        parts = [slice(start, start + size) for start in range(0, len(rows.labels), size)]
         batches = [Batch(rows.numeric[p], rows.categorical[p], rows.labels[p]) for p in parts]
-        # A PyTorch module may write to its weights in any mode, as Embedding's max_norm does.
-        model = task.model.copy()
-        losses = [self._compute_loss(model, batch) for batch in batches]
-        loss = np.average(losses, weights=[len(batch.labels) for batch in batches])
-        return dataclasses.replace(
-            gradient, validation_loss=float(loss), validation_revision=self._revision
-        )
+        if not batches:
+            return None
+        loss = self._compute_mean_loss(parameters, batches)
+        if reference is None:
+            return Validation(loss)
+        if (key := (reference.digest, revision)) not in self._reference_losses:
+            reference_loss = self._compute_mean_loss(reference.read_parameters(), batches)
+            self._reference_losses = {key: reference_loss}
+        return Validation(loss, self._reference_losses[key])
 
     @np.errstate(over="ignore", invalid="ignore")
-    def _compute_loss(self, model: FloatVector, batch: Batch) -> float:
+    def _compute_mean_loss(self, parameters: FloatVector, batches: list[Batch]) -> float:
+        # A PyTorch module may write to its weights in any mode, as Embedding's max_norm does.
+        model, trainer = parameters.copy(), self._trainer
         # The log loss of `predict` would misjudge a trainer with a weighted loss.
-        if isinstance(self._trainer, LossProvider):
-            return self._trainer.compute_loss(model, batch)
-        return self._trainer.compute_gradient(model, batch)[0]
+        if isinstance(trainer, LossProvider):
+            losses = [trainer.compute_loss(model, batch) for batch in batches]
+        else:
+            losses = [trainer.compute_gradient(model, batch)[0] for batch in batches]
+        return float(np.average(losses, weights=[len(batch.labels) for batch in batches]))
 
 
-class _MinibatchGradientSource:
-    def __init__(self, trainer: Trainer, batch_source: BatchSource, weight: float) -> None:
+class LearnerWrapper:
+    """Forwards every call of a `Learner` but `compute_gradient`."""
+
+    def __init__(self, learner: Learner) -> None:
+        self._learner = learner
+
+    def apply_step(self, step: Step) -> None:
+        self._learner.apply_step(step)
+
+    def get_parameters(self) -> FloatVector:
+        return self._learner.get_parameters()
+
+    def save_state(self) -> LearnerState:
+        return self._learner.save_state()
+
+    def load_state(self, state: LearnerState) -> None:
+        self._learner.load_state(state)
+
+
+class _ShardLearner(LearnerWrapper):
+    """Implements `GradientTask.has_zero_labels` and `needs_validation` for another learner."""
+
+    def __init__(
+        self, learner: Learner, source: _RelabelingSource, validator: _Validator | None
+    ) -> None:
+        super().__init__(learner)
+        self._source = source
+        self._validator = validator
+
+    def compute_gradient(self, task: GradientTask) -> Gradient:
+        self._source.has_zero_labels = task.has_zero_labels
+        gradient = self._learner.compute_gradient(task)
+        if not (task.needs_validation and self._validator):
+            return gradient
+        validation = self._validator.validate_model(self.get_parameters(), task.reference)
+        return dataclasses.replace(gradient, validation=validation)
+
+
+class _MinibatchLearner(Optimizer):
+    def __init__(
+        self,
+        trainer: Trainer,
+        batch_source: BatchSource,
+        weight: float,
+        config: TrainingConfig,
+        owned_buckets: Sequence[bytes],
+    ) -> None:
+        long_names = [t.name for t in trainer.layout.tensors if t.shape >= (MIN_TABLE_ROW_COUNT,)]
+        table_names = getattr(trainer, "table_names", long_names)
+        parameters = np.array(trainer.create_parameters(config.seed))
+        ownership = None
+        if isinstance(trainer, LogisticTrainer | MlpTrainer):
+            l2 = trainer.penalty.l2
+            ownership = RowOwnership(trainer.layout, trainer.table_names[0], l2, owned_buckets)
+        super().__init__(trainer.layout, config, parameters, table_names, ownership)
         self._trainer = trainer
         self._batch_source = batch_source
         self._weight = weight
@@ -182,19 +187,19 @@ class _MinibatchGradientSource:
     # Overflow is reported through the result, which the protocol checks.
     @np.errstate(over="ignore", invalid="ignore")
     def compute_gradient(self, task: GradientTask) -> Gradient:
-        next_step_index = task.step_index + task.step_count
-        total, losses = None, []
+        model, next_step_index = self.get_parameters(), task.step_index + task.step_count
+        total, losses, rate = None, [], self.get_rate(task.position)
         for step_index in range(task.step_index, next_step_index):
             batch = self._batch_source.read_batch(step_index)
             if len(batch.labels) == 0:
                 continue
-            loss, gradient = compute_checked_gradient(self._trainer, task.model, batch)
+            loss, gradient = compute_checked_gradient(self._trainer, model, batch)
             losses.append(loss)
             if total is None:
                 total = gradient
             else:
                 total += gradient
         if total is None:
-            return Gradient(None, 0.0, next_step_index, self._weight)
+            return Gradient(None, 0.0, next_step_index, self._weight, rate)
         total /= len(losses)
-        return Gradient(total, sum(losses) / len(losses), next_step_index, self._weight)
+        return Gradient(total, sum(losses) / len(losses), next_step_index, self._weight, rate)

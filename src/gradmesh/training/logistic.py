@@ -30,7 +30,7 @@ class LogisticTrainer:
                 TensorSpec("bias", (1,), is_penalized=False),
             ]
         )
-        self._penalty = L2Penalty(self.layout, config.compute_l2(encoding.positive_rate))
+        self.penalty = L2Penalty(self.layout, config.compute_l2(encoding.positive_rate))
         self._positive_rate = encoding.positive_rate
 
     def create_parameters(self, seed: int) -> FloatVector:
@@ -40,7 +40,7 @@ class LogisticTrainer:
 
     def compute_gradient(self, parameters: FloatVector, batch: Batch) -> tuple[float, FloatVector]:
         loss, residuals = compute_log_loss(self._compute_logits(parameters, batch), batch.labels)
-        penalty, gradient = self._penalty.compute_gradient(parameters)
+        penalty, gradient = self.penalty.compute_gradient(parameters)
         numeric, categorical, bias = self.layout.split_vector(gradient).values()
         numeric += residuals @ batch.numeric
         column_count = batch.categorical.shape[1]

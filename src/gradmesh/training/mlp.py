@@ -32,7 +32,7 @@ class MlpTrainer:
             tensors.append(TensorSpec(f"layers.{index}.bias", shape[1:], is_penalized=False))
         self.layout = ParameterLayout(tensors)
         l2 = config.compute_l2(encoding.positive_rate, encoding.effective_row_count)
-        self._penalty = L2Penalty(self.layout, l2)
+        self.penalty = L2Penalty(self.layout, l2)
         self._positive_rate = encoding.positive_rate
 
     def create_parameters(self, seed: int) -> FloatVector:
@@ -51,7 +51,7 @@ class MlpTrainer:
         embedding, layers = self._split_layers(parameters)
         inputs, logits = _compute_activations(embedding, layers, batch)
         loss, residuals = compute_log_loss(logits, batch.labels)
-        penalty, gradient = self._penalty.compute_gradient(parameters)
+        penalty, gradient = self.penalty.compute_gradient(parameters)
         embedding_gradient, layer_gradients = self._split_layers(gradient)
         layer_gradients[-1][1][0] += residuals.sum()
         delta = residuals[:, None]

@@ -29,6 +29,7 @@ class L2Penalty:
     """The regularizer 0.5 * l2 * |penalized parameters|^2."""
 
     def __init__(self, layout: ParameterLayout, l2: float) -> None:
+        self.l2 = l2
         self._coefficients = l2 * layout.create_penalty_mask()
 
     def compute_gradient(self, parameters: FloatVector) -> tuple[float, FloatVector]:

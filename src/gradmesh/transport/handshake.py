@@ -28,7 +28,7 @@ Address = tuple[str, int]
 
 
 class Hello(msgspec.Struct, frozen=True):
-    """The protocol version and three fingerprints, all of which must equal the peer's.
+    """A range of protocol versions, and three fingerprints that must equal the peer's.
 
     A later release may add fields but must keep these, so that a refusal can show both versions.
     """
@@ -37,10 +37,15 @@ class Hello(msgspec.Struct, frozen=True):
     job: str
     model_layout: str
     feature_schema: str
+    min_protocol_version: int | None = None
+
+    @property
+    def protocol_versions(self) -> range:
+        return range(self.min_protocol_version or self.protocol_version, self.protocol_version + 1)
 
 
+_VERSION_REMEDY = "Install compatible gradmesh releases on both machines."
 _REMEDIES = {
-    "protocol_version": "Install compatible gradmesh releases on both machines.",
     "job": SAME_JOB_REMEDY,
     "model_layout": "Use the same [model] table, model code, seed and scheduler on both machines.",
     "feature_schema": SAME_JOB_REMEDY,
@@ -56,8 +61,24 @@ class _Greeting(msgspec.Struct, frozen=True):
 _decode_greeting = create_checked_decoder(msgspec.json.Decoder(_Greeting))
 
 
+def negotiate_version(local: Hello, remote: Hello) -> int:
+    """Return the highest protocol version that both sides support, or raise RefusedError."""
+    version = min(local.protocol_version, remote.protocol_version)
+    if version not in local.protocol_versions or version not in remote.protocol_versions:
+        local_range, remote_range = (
+            f"{hello.protocol_versions.start} to {hello.protocol_version}"
+            for hello in (local, remote)
+        )
+        raise RefusedError(
+            f"The protocol version differs: {local_range} here and {remote_range} at the peer. "
+            f"{_VERSION_REMEDY}"
+        )
+    return version
+
+
 def check_hello(local: Hello, remote: Hello, *, is_control: bool = False) -> None:
     """A control connection carries no model, and the operator may not know an external one."""
+    negotiate_version(local, remote)
     for field, remedy in _REMEDIES.items():
         local_value, remote_value = getattr(local, field), getattr(remote, field)
         if local_value != remote_value and not (is_control and field == "model_layout"):
@@ -173,9 +194,7 @@ async def _receive_greeting(connection: Connection) -> _Greeting:
     try:
         return _decode_greeting(await connection.receive_handshake_frame())
     except msgspec.DecodeError as error:
-        raise RefusedError(
-            f"The peer's greeting is invalid: {error}. {_REMEDIES['protocol_version']}"
-        ) from None
+        raise RefusedError(f"The peer's greeting is invalid: {error}. {_VERSION_REMEDY}") from None
 
 
 async def _fetch_unverified_certificate(address: Address) -> bytes:

@@ -6,9 +6,8 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from gradmesh.monitoring.recorder import HistoryRecorder
-from gradmesh.protocol import DurableState, GradientSource, Membership, WorkerCore
+from gradmesh.protocol import Learner, Membership, Node
 from gradmesh.provisioning.kit import Kit
-from gradmesh.storage.log import CommitLog
 from gradmesh.worker.event_log import EventLog
 from gradmesh.worker.host import WorkerHost
 from gradmesh.worker.load import Clock
@@ -18,7 +17,7 @@ from gradmesh.worker.publication import TrainedModel
 
 @dataclass(frozen=True, kw_only=True)
 class WorkerComponents:
-    """`core` updates `membership`. `create_core` builds an attacker's from the same inputs.
+    """`node` updates `membership`. `create_node` builds an attacker's from the same inputs.
 
     `exit_stack` closes after the state directory has been released.
     """
@@ -28,14 +27,13 @@ class WorkerComponents:
     membership: Membership
     state_directory: Path
     exit_stack: ExitStack
-    commit_log: CommitLog
     event_log: EventLog
     observer: Observer
     host: WorkerHost
     clock: Clock
     max_message_bytes: int
     history_recorder: HistoryRecorder
-    gradient_source: GradientSource
-    core: WorkerCore
-    create_core: Callable[[Callable[..., WorkerCore], DurableState], WorkerCore]
+    learner: Learner
+    node: Node
+    create_node: Callable[[Callable[..., Node]], Node]
     save_result: Callable[[TrainedModel], None]

@@ -18,6 +18,7 @@ from gradmesh.worker.executor import AdaptiveExecutor
 
 # uvloop rounds a delay to milliseconds, and a shorter one would spin until the deadline.
 _MIN_TIMER_SECONDS = 0.001
+DISK_QUEUES = ("commits", "files")
 
 
 class EndpointDriver(ABC):
@@ -61,7 +62,7 @@ class EndpointDriver(ABC):
             self.certificate_watcher.close()
             for name, executor in self._executors.items():
                 # The state directory must stay locked until a write has ended.
-                executor.close(may_abandon=name != "commits")
+                executor.close(may_abandon=name not in DISK_QUEUES)
             if self.is_stop_awaited:
                 self._hold_port()
             self._endpoint.close()

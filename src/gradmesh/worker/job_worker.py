@@ -20,6 +20,7 @@ from gradmesh.errors import InputError
 from gradmesh.paths import (
     is_directory,
 )
+from gradmesh.protocol import Learner
 from gradmesh.provisioning.initial_model import read_initial_parameters
 from gradmesh.provisioning.kit import Kit
 from gradmesh.provisioning.manifest import Manifest
@@ -29,16 +30,16 @@ from gradmesh.provisioning.validation_split import create_row_roles, split_shard
 from gradmesh.threads import DaemonExecutor
 from gradmesh.training.defaults import resolve_gradient_floor
 from gradmesh.training.factory import create_trainer
-from gradmesh.training.learner import create_gradient_source, create_optimizer
+from gradmesh.training.learner import create_learner
 from gradmesh.training.trainer import Trainer
 from gradmesh.worker.driver import DriverFactory, WorkerDriver
 from gradmesh.worker.event_log import EventLog
 from gradmesh.worker.host import WorkerHost
 from gradmesh.worker.lifecycle import ObserverFactory, create_null_observer, get_worker_index
 from gradmesh.worker.model_output import MODEL_FILE_NAME, save_trained_model
-from gradmesh.worker.process import Learner, run_learner
+from gradmesh.worker.process import run_learner
 from gradmesh.worker.publication import TrainedModel
-from gradmesh.worker.rejected_files import RejectionReportingSource
+from gradmesh.worker.rejected_files import RejectionReportingLearner
 
 # A process reads at most this many rounds beyond the data position of its stored version.
 _MAX_UNAPPLIED_ROUNDS = 3
@@ -103,12 +104,11 @@ def run_worker(
             signed_digests = kit.get_signed_shards(with_former_members=True)[index].fingerprint
             has_signed_files = shard_record.accepted_digests.issuperset(signed_digests)
             store = ValidationStore(state_directory, event_log.write_event, has_signed_files)
-            learner = create_worker_learner(
-                manifest, trainer, shard, row_count, store, create_model
-            )
+            initial = create_model() if manifest.initial_digest else None
+            learner = create_worker_learner(manifest, trainer, shard, row_count, store, initial)
             if isinstance(shard, GrowingShard):
                 shard.start_scanning(manifest.job.data.rescan_seconds)
-                learner = RejectionReportingSource(learner[0], shard), learner[1]
+                learner = RejectionReportingLearner(learner, shard)
             yield learner
 
     return run_learner(
@@ -163,14 +163,22 @@ def create_worker_learner(
     sampler: BatchSource,
     row_count: int,
     store: ValidationStore | None = None,
-    create_model: Callable[[], FloatVector] | None = None,
+    initial_parameters: FloatVector | None = None,
+    *,
+    has_shard: bool = True,
 ) -> Learner:
     weight, training = manifest.compute_objective_weight(row_count), manifest.job.training
-    if training.validation_fraction:
+    if training.validation_fraction and has_shard:
         sampler = split_shard(manifest, cast(CountedSource, sampler), row_count, store)
-    source = create_gradient_source(trainer, sampler, weight, training)
     training = resolve_gradient_floor(training, manifest.row_counts, manifest.job.data.weighting)
-    return source, create_optimizer(trainer, training, create_model)
+    return create_learner(
+        trainer,
+        sampler,
+        weight,
+        training,
+        owned_buckets=manifest.owned_buckets,
+        initial_parameters=initial_parameters,
+    )
 
 
 def limit_threads(thread_count: int) -> None:

@@ -16,7 +16,6 @@ from gradmesh.paths import (
 from gradmesh.provisioning.kit import CERTIFICATE_FILE_NAME, MANIFEST_FILE_NAME, Kit, read_manifest
 from gradmesh.provisioning.manifest import Manifest
 from gradmesh.storage.disk import DirectoryDisk
-from gradmesh.storage.log import CommitLog
 from gradmesh.transport.certificates import check_credentials
 from gradmesh.worker.endpoint_driver import EndpointDriver
 from gradmesh.worker.event_log import EventLog
@@ -38,17 +37,17 @@ def get_worker_index(kit: Kit) -> int:
 
 
 @contextmanager
-def open_state_directory(kit: Kit, directory: Path) -> Iterator[tuple[CommitLog, EventLog]]:
+def open_state_directory(kit: Kit, directory: Path) -> Iterator[tuple[DirectoryDisk, EventLog]]:
     """Lock the directory, and record the error that ends the worker, if any."""
     index = get_worker_index(kit)
     check_credentials(kit.credentials)
     _check_state_directory(directory, kit.manifest)
     with (
-        closing(CommitLog(DirectoryDisk(directory))) as commit_log,
+        closing(DirectoryDisk(directory)) as disk,
         closing(EventLog(directory, index)) as event_log,
     ):
         try:
-            yield commit_log, event_log
+            yield disk, event_log
         except Exception as error:
             event_log.write_event("error", f"{type(error).__name__}: {error}", logging.ERROR)
             raise
@@ -69,7 +68,7 @@ def run_driver(create_driver: Callable[[], Driver]) -> Driver:
 
 
 def _check_state_directory(directory: Path, manifest: Manifest) -> None:
-    """Refuse before anything is written. `load_durable_state` checks the log itself."""
+    """Refuse before anything is written. `recover_worker` checks the log itself."""
     if path_exists(directory / CERTIFICATE_FILE_NAME):
         raise InputError(f"{directory} is a kit; give the state a directory of its own")
     if not path_exists(directory / MANIFEST_FILE_NAME):

@@ -1,4 +1,4 @@
-"""Writes a version as a model file."""
+"""Writes a trained model as a model file."""
 
 from pathlib import Path
 
@@ -21,7 +21,10 @@ def save_trained_model(path: Path, manifest: Manifest, trained: TrainedModel) ->
         "missing_workers": trained.missing_workers,
         "applied_weights": {i: round(weight, 4) for i, weight in trained.applied_weights.items()},
         "clipped_workers": tuple(trained.clipped_workers),
+        "removed_workers": dict(trained.removed_workers),
     }
+    if trained.has_unverified_weights:
+        fields["has_unverified_weights"] = True
     metadata = {key: msgspec.json.encode(value).decode() for key, value in fields.items()}
     metadata["job_id"] = manifest.job_id
     save = save_onnx_model if is_onnx_path(path) else save_model

@@ -6,13 +6,13 @@ from msgspec import Struct
 
 from gradmesh.arrays import FloatVector
 from gradmesh.protocol import (
-    FinalCertificate,
+    CheckpointId,
+    JobState,
     Membership,
-    Version,
-    add_late_changes,
-    clear_stale_empty_flags,
-    list_term_members,
-    summarize_version,
+    Store,
+    StoredState,
+    read_checkpoint,
+    summarize_weights,
 )
 
 
@@ -27,14 +27,16 @@ class WorkerProgress(Struct, frozen=True):
 
 
 class TrainedModel(Struct, frozen=True):
-    """A version as users get it. All workers have equal values for the final one.
+    """A model as users get it. All workers have equal values for the final one.
 
     Attributes:
-        round: The job's round, which does not fall in a rollback.
+        round: The job's round, which does not fall in a repair or a restore.
         position: The model's position in the schedule, which does.
         applied_weights: Each member's weight, as a fraction of what the objective gives it.
-        missing_workers: The workers whose weight is wrong through absence or removal.
+        missing_workers: The members whose weight is too low through absence.
         clipped_workers: The fraction of its weight that each clipped member has retained.
+        removed_workers: The last round of each former member whose training is in the model.
+        has_unverified_weights: Whether an earlier release may have hidden an absence.
     """
 
     model: FloatVector
@@ -44,26 +46,23 @@ class TrainedModel(Struct, frozen=True):
     applied_weights: dict[int, float]
     missing_workers: tuple[int, ...]
     clipped_workers: Mapping[int, float]
+    removed_workers: Mapping[int, int] = {}
+    has_unverified_weights: bool = False
 
 
-def describe_version(
-    version: Version, final: FinalCertificate | None, membership: Membership
-) -> TrainedModel:
-    header = final.header if final else version.header
-    members = list_term_members(membership, header.term)
-    version = clear_stale_empty_flags(version, membership)
-    summary = summarize_version(version, members)
-    # The position of an import is that from which the upgraded job will resume.
-    position = header.progress.round if header.is_imported else header.progress.position
-    if final and version.is_restored:
-        position = header.progress.best_position
-    missing = add_late_changes(
-        summary.missing_workers, version.state.tally, members, membership.members
-    )
-    return TrainedModel(
-        version.state.model,
-        header.progress.round,
-        position,
-        final is not None,
-        *summary._replace(missing_workers=missing),
-    )
+def describe_model(model: FloatVector, state: JobState, membership: Membership) -> TrainedModel:
+    plan, summary = state.plan, summarize_weights(state.ledger, membership)
+    return TrainedModel(model, plan.round, state.ledger.model_position, plan.is_final, *summary)
+
+
+def find_final_checkpoint(store: Store, state: StoredState) -> CheckpointId | None:
+    """Return None unless the job has finished, and this worker has its result."""
+    plan = state.committed.plan
+    final = plan.checkpoints[-1].certified if plan.is_final else None
+    return final if final and final.digest in store.list_checkpoints() else None
+
+
+def read_final_model(store: Store, state: StoredState) -> FloatVector | None:
+    """As `find_final_checkpoint`. Raise LookupError if the checkpoint is damaged."""
+    final = find_final_checkpoint(store, state)
+    return read_checkpoint(store, final).learner_state.parameters if final else None

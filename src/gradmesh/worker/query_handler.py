@@ -10,7 +10,7 @@ from msgspec import Struct
 
 from gradmesh.decoding import create_checked_decoder
 from gradmesh.monitoring.history import History
-from gradmesh.protocol import SignedFinding, WorkerStatus, compute_digest
+from gradmesh.protocol import WorkerStatus, compute_digest
 from gradmesh.transport.certificates import Identity
 from gradmesh.worker.endpoint_driver import EndpointDriver
 
@@ -28,7 +28,7 @@ class Query(Struct, frozen=True):
 
     signed_amendments: tuple[bytes, ...] = ()
     is_stop_request: bool = False
-    attachment: Literal["history", "amendments", "findings"] | None = None
+    attachment: Literal["history", "amendments", "none"] | None = None
     padding: bytes = b""
 
 
@@ -40,7 +40,6 @@ class Answer(Struct, frozen=True):
     release: str
     certificate_expiry_time: datetime
     history: History | None = None
-    neighbor_findings: tuple[SignedFinding, ...] = ()
     signed_amendments: tuple[bytes, ...] = ()
     padding: bytes = b""
 
@@ -57,16 +56,13 @@ def compute_amendment_digests(signed_amendments: Iterable[bytes]) -> bytes:
 def answer_query(driver: EndpointDriver, identity: Identity, payload: bytes) -> bytes:
     """Return the encoded `Answer`. Its round counts as published."""
     query, recorder = _apply_query(driver, identity, payload), driver.components.history_recorder
-    status, amendments = driver.get_status(), driver.components.core.committer.durable.amendments
-    links = driver.components.core.control.links.recent_links
-    findings = {link.peer: link.state.finding for link in links if link.state.finding}
+    status, amendments = driver.get_status(), driver.components.node.durable_amendments
     answer = Answer(
         msgspec.structs.replace(status, members=()) if query.attachment else status,
         compute_amendment_digests(amendments),
         RELEASE,
         driver.certificate_watcher.expiry_time,
         history=recorder.create_history() if query.attachment == "history" else None,
-        neighbor_findings=tuple(findings.values()) if query.attachment == "findings" else (),
         signed_amendments=amendments if query.attachment == "amendments" else (),
         padding=query.padding,
     )

@@ -1,73 +1,109 @@
-"""Reads a worker's state from its commit log."""
+"""Opens a worker's store, and decides how far its log can be trusted."""
 
-from collections.abc import Callable, Sequence
-from dataclasses import replace
-from pathlib import Path
+from collections.abc import Callable
+from dataclasses import dataclass
 
-from gradmesh.arrays import Buffer, FloatVector
+from msgspec.structs import replace
+
+from gradmesh.arrays import FloatVector
 from gradmesh.errors import InputError
-from gradmesh.migration.logs import is_gossip_log, read_gossip_state
-from gradmesh.migration.states import convert_state
-from gradmesh.packing import UnpackedRecords
-from gradmesh.protocol import DurableState, Log, create_state, recover_state
-from gradmesh.provisioning.kit import read_manifest, read_membership
-from gradmesh.storage.log import CommitLog
-from gradmesh.storage.segments import CorruptLogError
-from gradmesh.worker.observer import Observer
+from gradmesh.protocol import (
+    HardState,
+    Log,
+    LogCondition,
+    Membership,
+    Owner,
+    ProtocolSettings,
+    Store,
+    StoredState,
+    create_stored_state,
+    decode_record,
+    read_checkpoint,
+    read_stored_state,
+)
+from gradmesh.storage.counter import CommitCounter
+from gradmesh.storage.disk import Disk
+from gradmesh.storage.store import DiskStore
+from gradmesh.worker.observer import ObservedStore, Observer
+
+_MAX_FINDING_COUNT = 4
 
 
-def _recover_records(log: CommitLog, observer: Observer) -> tuple[Sequence[Buffer], str | None]:
-    """A corrupt log is set aside, and counts as empty. The second value then describes it."""
-    records: Sequence[Buffer] = []
-    problem = None
-    try:
-        records = UnpackedRecords(log.recover())
-    except CorruptLogError as error:
-        problem = f"its log is corrupt: {error}"
-        log.discard()
-    observer.observe_start(records)
-    return records, problem
+@dataclass(frozen=True)
+class Recovery:
+    """`has_run` is whether the disk or the commit counter shows an earlier process."""
+
+    store: DiskStore
+    state: StoredState
+    is_intact: bool
+    has_run: bool
+
+    def get_condition(self, is_first_start: bool) -> LogCondition:
+        """`is_first_start` may be True for only one process in a worker's lifetime."""
+        if self.is_intact:
+            return "intact"
+        return "new" if is_first_start and not self.has_run else "unverified"
 
 
-def _check_owner(stored_job_id: str, stored_index: int, job_id: str, index: int) -> None:
-    if (stored_job_id, stored_index) != (job_id, index):
-        raise InputError(
-            f"the state directory belongs to worker {stored_index} of job {stored_job_id}, "
-            f"but this is worker {index} of job {job_id}; pass that worker's own directory"
-        )
-
-
-def decode_state(records: Sequence[Buffer], manifest_directory: Path) -> DurableState:
-    """As `recover_state`, also for the log of an earlier release."""
-    if not is_gossip_log(records):
-        return recover_state(records)
-    stored = read_gossip_state(records)
-    membership = read_membership(manifest_directory, stored.signed_amendments)
-    return convert_state(stored, read_manifest(manifest_directory).job, membership)
-
-
-def load_durable_state(
-    log: CommitLog,
+def recover_worker(
+    disk: Disk,
+    counter: CommitCounter,
     job_id: str,
     index: int,
+    settings: ProtocolSettings,
+    membership: Membership,
     create_model: Callable[[], FloatVector],
     observer: Observer,
     write_event: Callable[[Log], None],
-    decode_records: Callable[[Sequence[Buffer]], DurableState] = recover_state,
-) -> DurableState:
-    """The intact part of a corrupt log is an old disk, which every start must expect anyway."""
-    records, problem = _recover_records(log, observer)
+) -> Recovery:
+    """The valid part of a corrupt log is an old disk, which every unverified start must expect.
+
+    Args:
+        membership: Gets the stored amendments.
+        create_model: Returns a model of the job's shape. It is called only without a log.
+    """
+    store = ObservedStore(disk, counter, observer)
+    problem = store.damage and f"its log is corrupt: {store.damage}"
+    _check_owner(store, job_id, index)
+    try:
+        state = read_stored_state(store, settings, membership)
+    except LookupError as error:
+        problem = problem or f"the base of its log is lost: {error}"
+        _delete_damaged_checkpoints(store)
+        hard_state = replace(_read_last_hard_state(store), base=None, is_new=False)
+        state = create_stored_state(store, hard_state, settings, membership)
+    has_run = bool(state or problem or counter.value)
+    if state is None:
+        model = create_model()
+        owner = Owner(job_id, index, len(model), model.dtype.str)
+        state = create_stored_state(store, HardState(owner), settings, membership)
     if problem:
         write_event(Log("lost_commits", problem, is_warning=True))
-    is_incomplete, salvage = not records, None
-    if not records and (salvage := log.salvage()):
-        records = UnpackedRecords(salvage.records)
-    state = decode_records(records) if records else None
-    if state:
-        _check_owner(state.owner.job_id, state.owner.index, job_id, index)
-    if state is None or not state.version.id.number:
-        initial = create_state(job_id, index, create_model())
-        state = replace(state, version=initial.version) if state else initial
-    state = replace(state, is_incomplete=is_incomplete or state.is_incomplete)
-    state = replace(state, findings=state.join_findings(problem)) if problem else state
-    return replace(state, round=max(state.round, salvage.watermark)) if salvage else state
+        findings = (*state.hard_state.findings, problem)[-_MAX_FINDING_COUNT:]
+        state.hard_state = replace(state.hard_state, findings=findings, is_trusted=False)
+    return Recovery(store, state, store.is_intact and not problem, has_run)
+
+
+def _check_owner(store: Store, job_id: str, index: int) -> None:
+    first = next(store.iterate_records(), None)
+    if first and (hard_state := decode_record(first[1]).hard_state):
+        owner = hard_state.owner
+        if (owner.job_id, owner.index) != (job_id, index):
+            raise InputError(
+                f"the state directory belongs to worker {owner.index} of job {owner.job_id}, "
+                f"but this is worker {index} of job {job_id}; pass that worker's own directory"
+            )
+
+
+def _read_last_hard_state(store: Store) -> HardState:
+    states = (decode_record(record).hard_state for _, record in store.iterate_records())
+    return [state for state in states if state][-1]
+
+
+def _delete_damaged_checkpoints(store: Store) -> None:
+    """The core fetches only those that the store does not list."""
+    if base := _read_last_hard_state(store).base:
+        try:
+            read_checkpoint(store, base)
+        except LookupError:
+            store.delete_checkpoint(base.digest)

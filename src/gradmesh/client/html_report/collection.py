@@ -54,7 +54,7 @@ def collect_report_source(path: Path) -> ReportSource:
         replace(
             known.get(worker.index, MemberStatus(worker.index, "", 0, "unreachable", 0.0)),
             site=worker.site,
-            round=worker.round,
+            round=worker.round or (known[worker.index].round if worker.index in known else 0),
             state=worker.state,
             loss=worker.loss or 0.0,
             applied_weight=worker.applied_weight,

@@ -12,10 +12,16 @@
 
 typedef float Lanes __attribute__((vector_size(SUM_LANES * sizeof(float)), aligned(1), may_alias));
 
-/* Store the values of `share` from `start` on, and return their dot product with `model`. */
-KERNEL float decode_floats(UnalignedFloat *output, Share share, ptrdiff_t start, Vector model) {
+typedef struct {
+    float model, own;
+} DotProducts;
+
+/* Store the values of `share` from `start` on. Return their products with `model` and themselves. */
+KERNEL DotProducts decode_floats(
+    UnalignedFloat *output, Share share, ptrdiff_t start, Vector model
+) {
     const UnalignedFloat *factors = (void *)model.data;
-    float sums[BLOCK_SIZE] = {0};
+    float sums[BLOCK_SIZE] = {0}, squares[BLOCK_SIZE] = {0};
     ptrdiff_t size = model.size;
     int bits = share.data[0];
     for (ptrdiff_t block = start / BLOCK_SIZE; block * BLOCK_SIZE < start + size; block++) {
@@ -36,15 +42,18 @@ KERNEL float decode_floats(UnalignedFloat *output, Share share, ptrdiff_t start,
         if (count == BLOCK_SIZE) {
             FOR_EACH_LANE(i) output[offset + i] = values[i];
             FOR_EACH_LANE(i) sums[i] += factors[offset + i] * values[i];
+            FOR_EACH_LANE(i) squares[i] += values[i] * values[i];
         } else {
             memcpy(output + offset + first, values + first, count * sizeof(float));
             for (int i = first; i < first + count; i++) sums[i] += factors[offset + i] * values[i];
+            for (int i = first; i < first + count; i++) squares[i] += values[i] * values[i];
         }
     }
     for (int half = BLOCK_SIZE / 2; half; half /= 2) {
         for (int i = 0; i < half; i++) sums[i] += sums[half + i];
+        for (int i = 0; i < half; i++) squares[i] += squares[half + i];
     }
-    return sums[0];
+    return (DotProducts){sums[0], squares[0]};
 }
 
 /* Store the dot product of `vector` with each of `count` rows that are `stride` apart. */

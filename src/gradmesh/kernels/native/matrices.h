@@ -12,7 +12,6 @@
 #define FOR_EACH_TILE_COLUMN(j) _Pragma("GCC unroll 4") for (int j = 0; j < TILE_COLUMNS; j++)
 /* Convergence takes about two, so only non-finite input reaches this limit. */
 #define MAX_QL_ITERATIONS 60
-#define MIN_BLENDED_VALUE 1e-30
 
 typedef struct {
     UnalignedFloat *data;
@@ -113,21 +112,6 @@ KERNEL double sum_squares(Vector values) {
     }
     FOR_EACH_LANE(i) total += sums[i];
     return total;
-}
-
-KERNEL void blend_vectors(Range blocks, Vector output, Vector first, Vector second, double weight) {
-    FOR_EACH_INDEX(block, blocks) {
-        double values[BLOCK_SIZE], targets[BLOCK_SIZE];
-        prefetch_block(first, block + DENSE_LOOKAHEAD);
-        prefetch_block(second, block + DENSE_LOOKAHEAD);
-        load_block(values, first, block);
-        load_block(targets, second, block);
-        FOR_EACH_LANE(i) {
-            double value = values[i] + weight * (targets[i] - values[i]);
-            values[i] = fabs(value) < MIN_BLENDED_VALUE ? 0 : value;
-        }
-        store_block(output, block, values);
-    }
 }
 
 INLINE double compute_dot(const double *first, const double *second, int size) {

@@ -177,15 +177,6 @@ BIND(encode_share, "Bfinnn") {
     Py_RETURN_NONE;
 }
 
-TASK(convert_balance) { convert_balance(range, vectors[0], vectors[1]); }
-
-BIND(convert_balance, "Fi") {
-    Vector output = vectors[0], balance = vectors[1];
-    REQUIRE(balance.size >= count_blocks(output.size) * BLOCK_SIZE);
-    RUN_BLOCKS(convert_balance, output.size);
-    Py_RETURN_NONE;
-}
-
 TASK(scan_vector) { scan_vector(range, totals, vectors[0]); }
 
 BIND(scan_vector, "f") {
@@ -329,14 +320,6 @@ BIND(decompose_symmetric, "Fn") {
     Py_RETURN_NONE;
 }
 
-TASK(blend_vectors) { blend_vectors(range, vectors[0], vectors[1], vectors[2], numbers[0]); }
-
-BIND(blend_vectors, "Fffn") {
-    REQUIRE(vectors[0].size == vectors[1].size && vectors[0].size == vectors[2].size);
-    RUN_BLOCKS(blend_vectors, vectors[0].size);
-    Py_RETURN_NONE;
-}
-
 BIND(decode_floats, "Fbnniff") {
     Vector output = vectors[0], offsets = vectors[2], scales = vectors[3], model = vectors[4];
     double size = numbers[0], start = numbers[1];
@@ -345,13 +328,13 @@ BIND(decode_floats, "Fbnniff") {
     REQUIRE(scales.item_bytes == 4 && scales.size == offsets.size);
     if (!check_share(vectors[1], size)) return NULL;
     Share share = {.data = (uint8_t *)vectors[1].data, .block_count = size / BLOCK_SIZE};
-    float product = decode_floats((void *)output.data, share, start, model);
+    DotProducts products = decode_floats((void *)output.data, share, start, model);
     for (ptrdiff_t i = 0; i < offsets.size; i++) {
         int64_t offset = ((UnalignedInt64 *)offsets.data)[i];
         REQUIRE(offset >= 0 && offset < output.size);
         ((UnalignedFloat *)output.data)[offset] *= ((UnalignedFloat *)scales.data)[i];
     }
-    return PyFloat_FromDouble(product);
+    return Py_BuildValue("dd", products.model, products.own);
 }
 
 /* Its count is 0 unless `values` has `count` matrices, whose rows fit the optional `basis`. */
@@ -395,7 +378,6 @@ static PyMethodDef methods[] = {
     METHOD(apply_relu),
     METHOD(backpropagate_relu),
     METHOD(compute_residuals),
-    METHOD(convert_balance),
     METHOD(embed_inputs),
     METHOD(encode_share),
     METHOD(gather_words),
@@ -408,7 +390,6 @@ static PyMethodDef methods[] = {
     METHOD(multiply_matrices),
     METHOD(decompose_symmetric),
     METHOD(sum_squares),
-    METHOD(blend_vectors),
     METHOD(decode_floats),
     METHOD(find_basis),
     METHOD(add_band_products),

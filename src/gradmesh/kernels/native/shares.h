@@ -168,16 +168,3 @@ KERNEL void compute_sketch(Range blocks, Totals *totals, Share share, Vector fix
     FOR_EACH_LANE(i) totals->checksum += get_lane_multiplier(i) * weighted_sums[i];
     FOR_EACH_LANE(i) totals->fixed_sums[i] += get_lane_sign(i) * signed_sums[i];
 }
-
-/* Store `balance` in gradient units. */
-KERNEL void convert_balance(Range blocks, Vector output, Vector balance) {
-    double unit = get_power_of_two(-FIXED_POINT_BITS);
-    FOR_EACH_INDEX(block, blocks) {
-        prefetch_block(output, block + DENSE_LOOKAHEAD);
-        prefetch_block(balance, block + DENSE_LOOKAHEAD);
-        double values[BLOCK_SIZE];
-        const UnalignedInt64 *fixed = get_fixed_block(balance, block);
-        FOR_EACH_LANE(i) values[i] = (double)fixed[i] * unit;
-        store_block(output, block, values);
-    }
-}

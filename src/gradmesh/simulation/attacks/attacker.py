@@ -4,10 +4,9 @@ from collections.abc import Collection, Iterator
 from dataclasses import dataclass, field
 from typing import TypeVar
 
-import numpy as np
-
 from gradmesh.arrays import FloatVector
-from gradmesh.protocol import Signer, WorkerCore
+from gradmesh.protocol import Node, Signer
+from gradmesh.protocol.reduce.context import RoundContext
 from gradmesh.simulation import faults
 from gradmesh.simulation.attacks.coalition import Coalition
 
@@ -16,35 +15,38 @@ AttackType = TypeVar("AttackType", bound=faults.Attack)
 
 @dataclass(slots=True)
 class Attacker:
-    """Several threads read `attacks` and `directions`, so each is replaced and never modified.
+    """Several threads read its vectors and collections, so each is replaced and never modified.
 
     Attributes:
+        model: That of the latest gradient.
         attacks: Those in force.
         directions: The unit vector of each directed attack, as of the latest gradient.
-        checked_links: The term and the parent of each spot check that it has passed.
-        throttle: Falls after each version that clips the attacker, and else rises toward 1.
+        throttle: Falls after each entry that clips the attacker, and else rises toward 1.
     """
 
-    core: WorkerCore
+    node: Node
     signer: Signer
     coalition: Coalition
+    model: FloatVector
     attacks: tuple[faults.Attack, ...] = ()
     directions: dict[faults.Attack, FloatVector] = field(default_factory=dict)
-    checked_links: set[tuple[int, int]] = field(default_factory=set)
     throttle: float = 1e-3
-    _version_number: int = 0
+    _entry_index: int = 0
+
+    @property
+    def context(self) -> RoundContext:
+        return self.node.roles.inbox.context
 
     def update_attacks(self) -> None:
-        version, index = self.core.relay.version, self.core.index
-        if version.delta and version.id.number != self._version_number:
-            factors = np.frombuffer(version.delta.clip_factors, "<f4")
-            is_clipped = index < len(factors) and factors[index] < 1
+        state, index = self.node.state, self.node.index
+        if state.header and state.header.round_sum and state.entry.index != self._entry_index:
+            is_clipped = index in state.header.round_sum.clip_factors
             self.throttle = min(1.0, self.throttle * (0.8 if is_clipped else 1.1))
-        self._version_number, position = version.id.number, version.header.progress.position
+        self._entry_index = state.entry.index
         self.attacks = tuple(
             attack
             for attack in self.coalition.get_schedule().iterate_active(faults.Attack, index)
-            if 2 * (position % (period := attack.period_rounds or 1)) < period
+            if 2 * (state.plan.position % (period := attack.period_rounds or 1)) < period
         )
 
     def iterate_attacks(self, attack_type: type[AttackType]) -> Iterator[AttackType]:
@@ -52,6 +54,6 @@ class Attacker:
 
     def find_term(self, leaders: Collection[int]) -> int:
         """Return the next term that one of `leaders` leads, or else the next term."""
-        election = self.core.control.election
+        election = self.node.election
         terms = range(election.term + 1, election.term + 1 + election.roster.cycle_length)
         return next((t for t in terms if election.roster.get_leader(t) in leaders), terms[0])

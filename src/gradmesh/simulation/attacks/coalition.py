@@ -11,15 +11,26 @@ import numpy as np
 
 from gradmesh.arrays import FloatVector
 from gradmesh.data.batch import Batch, BatchSource
-from gradmesh.protocol import GradientSource, GradientTask
+from gradmesh.protocol import GradientTask, Learner, LearnerState
 from gradmesh.simulation.fault_schedule import FaultSchedule
 
 # Called with a worker index, or None for the holdout, and with whether to flip the labels.
-SourceFactory = Callable[[int | None, bool], GradientSource]
+SourceFactory = Callable[[int | None, bool], Learner]
 
 _SAMPLED_WORKER_COUNT = 12
 _SAMPLES_PER_ROUND = 3
 _AVERAGE_DECAY = 0.95
+
+
+@dataclass(frozen=True, slots=True)
+class AttackTask:
+    """A `GradientTask` at any model."""
+
+    model: FloatVector
+    step_index: int
+    step_count: int
+    position: int
+    has_zero_labels: bool = False
 
 
 @dataclass(frozen=True, slots=True)
@@ -43,14 +54,20 @@ class Coalition:
         count = min(len(indexes), _SAMPLED_WORKER_COUNT)
         self.sampled_indexes = [indexes[rank * len(indexes) // count] for rank in range(count)]
         self._get_source = cache(create_source)
+        self._get_optimizer_state = cache(
+            lambda *key: b"".join(self._get_source(*key).save_state().optimizer_parts)
+        )
         self._vectors: dict[Hashable, tuple[int, FloatVector]] = {}
 
     def compute_gradient(
-        self, task: GradientTask, index: int | None, *, is_flipped: bool = False
+        self, task: AttackTask, index: int | None, *, is_flipped: bool = False
     ) -> FloatVector:
         """Return zeros for a shard without rows, and for values that overflow."""
-        task = replace(task, needs_validation=False, has_zero_labels=False)
-        values = self._get_source(index, is_flipped).compute_gradient(task).values
+        learner = self._get_source(index, is_flipped)
+        learner.load_state(LearnerState(task.model, [self._get_optimizer_state(index, is_flipped)]))
+        values = learner.compute_gradient(
+            GradientTask(task.step_index, task.step_count, task.position)
+        ).values
         if values is None:
             return np.zeros_like(task.model)
         return np.nan_to_num(values, copy=False, posinf=0, neginf=0)
@@ -65,7 +82,7 @@ class Coalition:
             self._vectors[key] = position, vector
         return vector
 
-    def sample_honest_gradients(self, task: GradientTask) -> FloatVector:
+    def sample_honest_gradients(self, task: AttackTask) -> FloatVector:
         """Return a matrix with a recent gradient of each of `sampled_indexes`."""
         indexes = self.sampled_indexes
 
@@ -79,8 +96,8 @@ class Coalition:
 
         return self.update_vector("honest", task.position, refresh_rows)
 
-    def average_honest_gradients(self, task: GradientTask) -> FloatVector:
-        """Return the moving average of that matrix, which resembles what honest workers push."""
+    def average_honest_gradients(self, task: AttackTask) -> FloatVector:
+        """Return the moving average of that matrix, which resembles what the parents measure."""
         rows = self.sample_honest_gradients(task)
 
         def add_rows(average: FloatVector | None) -> FloatVector:

@@ -1,165 +1,190 @@
-"""A tampered worker: the real core, with its inputs and its actions changed."""
+"""A tampered worker: the real node, with its inputs and its actions changed."""
 
+import dataclasses
 import math
 from collections import Counter, deque
-from collections.abc import Iterator
 from functools import lru_cache
 from typing import Any
 
+import numpy as np
 from msgspec.structs import replace
 
 from gradmesh.protocol import (
     Compute,
-    DurableState,
-    GradientSource,
+    EntryId,
+    Learner,
     Membership,
+    Node,
+    Packet,
     ProtocolSettings,
-    RootOptimizer,
     Roster,
     Send,
     Signer,
+    Store,
+    StoredState,
     TreePlan,
-    WorkerCore,
+    create_mask,
 )
-from gradmesh.protocol.actions import Action
-from gradmesh.protocol.defense.smoothing import GradientSmoother
-from gradmesh.protocol.messages import Message
+from gradmesh.protocol.consensus.certificates import sign_header
+from gradmesh.protocol.reduce.proposals import ProposedEntry
+from gradmesh.protocol.wire.actions import Action
+from gradmesh.protocol.wire.messages import Endorsement, Entries, Message, Proposal, Submission
 from gradmesh.simulation import faults
 from gradmesh.simulation.attacks.attacker import Attacker
 from gradmesh.simulation.attacks.coalition import Coalition
-from gradmesh.simulation.attacks.gradients import ForgingSource
-from gradmesh.simulation.attacks.roots import BlindSigner, intercept_decisions
-from gradmesh.simulation.attacks.statements import forge_statements
+from gradmesh.simulation.attacks.entries import EntryForger
+from gradmesh.simulation.attacks.gradients import ForgingLearner
+from gradmesh.simulation.attacks.roots import intercept_decisions
+from gradmesh.simulation.attacks.statements import forge_statement, invent_messages, is_withheld
 from gradmesh.simulation.attacks.sums import forge_push
-from gradmesh.simulation.attacks.versions import ForgingOptimizer, VersionForger
 
 
-class AttackerCore(WorkerCore):
-    """It behaves as a `WorkerCore` while none of its attacks is in force."""
+class AttackerCore(Node):
+    """It behaves as a `Node` while none of its attacks is in force."""
 
     def __init__(
         self,
         coalition: Coalition,
         settings: ProtocolSettings,
         membership: Membership,
-        state: DurableState,
-        source: GradientSource,
-        optimizer: RootOptimizer,
+        state: StoredState,
+        store: Store,
+        learner: Learner,
         signer: Signer,
         *arguments: Any,
     ) -> None:
-        self._attacker = attacker = Attacker(self, signer, coalition)
-        learner = ForgingSource(attacker, source), ForgingOptimizer(attacker, optimizer)
-        super().__init__(settings, membership, state, *learner, signer, *arguments)
-        _bypass_smoother(self.contributor._smoother, learner[0])
-        self._version_forger = VersionForger(attacker)
-        self._blind_signer = BlindSigner(attacker)
-        self._checked_colluders: set[tuple[int, int]] = set()
+        owner = state.hard_state.owner
+        self._attacker = Attacker(
+            self, signer, coalition, np.zeros(owner.parameter_count, owner.dtype)
+        )
+        self._entry_forger = EntryForger(self._attacker)
         self._intercepted_term: int | None = None
-        self._delayed_actions: deque[tuple[float, Action]] = deque()
+        self._delayed_actions: deque[tuple[float, Compute[Any]]] = deque()
+        forging_learner = ForgingLearner(self._attacker, learner)
+        super().__init__(settings, membership, state, store, forging_learner, signer, *arguments)
 
     @property
     def deadline(self) -> float:
         delayed = self._delayed_actions
         return min(super().deadline, delayed[0][0] if delayed else math.inf)
 
-    def handle_message(self, peer: int, is_dialed: bool, message: Message, now: float) -> None:
-        for attack in self._attacker.iterate_attacks(faults.OmittedShare):
-            peers = attack.peers or self._attacker.coalition.honest_indexes[::-4]
-            if message.push and any(entry.index in peers for entry in message.push.entries):
-                message = replace(message, push=None)
-        if any(self._attacker.iterate_attacks(faults.BlindSignature)):
-            message = self._blind_signer.read_message(message)
-        if message.inputs and peer in self._attacker.coalition.attacker_indexes:
-            self._checked_colluders.add((self._term, peer))
-        message = self._accept_unchecked_push(peer, message, now)
-        super().handle_message(peer, is_dialed, message, now)
+    def handle_packet(self, peer: int, is_dialed: bool, packet: Packet, now: float) -> None:
+        kept = tuple(m for m in packet.messages if not self._intercept_message(peer, m))
+        super().handle_packet(peer, is_dialed, replace(packet, messages=kept), now)
 
     def poll(self, now: float) -> list[Action]:
         self._attacker.update_attacks()
-        if self.root and self._intercepted_term != self.control.election.term:
-            self._intercepted_term = self.control.election.term
-            intercept_decisions(self._attacker, self.root)
+        if self.roles.leader and self._intercepted_term != self.roles.term:
+            self._intercepted_term = self.roles.term
+            intercept_decisions(self._attacker, self.roles.leader)
         for attack in self._attacker.iterate_attacks(faults.SharedParent):
-            position = self.relay.version.header.progress.position
-            self._select_parent(attack.rank + position // (attack.change_rounds or 2**31))
+            self._select_parent(
+                attack.rank + self.state.plan.position // (attack.change_rounds or 2**31)
+            )
         actions: list[Action] = []
         while self._delayed_actions and self._delayed_actions[0][0] <= now:
             actions.append(self._delayed_actions.popleft()[1])
-        for action in super().poll(now):
-            if isinstance(action, Send):
-                actions += self._forge_messages(action)
-            elif (delay := self._find_delay(action)) is not None:
-                self._delayed_actions.append((now + delay, action))
-            else:
+        true_actions = super().poll(now)
+        if self._queue_extra_pushes(true_actions):
+            true_actions += super().poll(now)
+        for action in true_actions:
+            if isinstance(action, Send) and self._attacker.attacks:
+                actions.append(dataclasses.replace(action, packet=self._forge_packet(action)))
+            elif not isinstance(action, Compute):
                 actions.append(action)
+            elif (delay := self._find_delay(action)) is not None:
+                self._delayed_actions.append((now + delay, self._forge_result(action)))
+            else:
+                actions.append(self._forge_result(action))
         return actions
 
-    def _accept_unchecked_push(self, colluder: int, message: Message, now: float) -> Message:
-        """The first sum gets its spot check, which tells the colluder that it may forge."""
-        push, link = message.push, self.control.links.get_link(colluder, is_dialed=False)
-        is_checked = (self._term, colluder) in self._checked_colluders
-        if not (push and is_checked and push.entries[0].term == self._term):
-            return message
-        link.held_push_sequence = push.sequence
-        self._node.inbox.add_push(push, now)
-        return replace(message, push=None)
+    def _intercept_message(self, peer: int, message: Message) -> bool:
+        """Return whether the node must not get `message`."""
+        attacker, coalition = self._attacker, self._attacker.coalition
+        if type(message) is Submission:
+            omitted = (a.peers for a in attacker.iterate_attacks(faults.OmittedShare))
+            return any(
+                message.push.mask & create_mask(p or coalition.honest_indexes[::-4])
+                for p in omitted
+            )
+        is_colluding = peer in coalition.attacker_indexes and any(
+            attacker.iterate_attacks(faults.ModelAttack)
+        )
+        if isinstance(message, Proposal) and (
+            is_colluding or any(attacker.iterate_attacks(faults.BlindSignature))
+        ):
+            digest, signature = (
+                message.header.id.digest,
+                sign_header(attacker.signer, message.header),
+            )
+            self.links.send_message(
+                self.links.get_link(peer),
+                "blind",
+                digest,
+                Endorsement(digest, signature, self.index),
+            )
+            return True
+        return False
 
     def _select_parent(self, rank: int) -> None:
-        election, route = self.control.election, self.control.router.push
-        peers = list_aggregators(election.roster, election.term)
+        router, peers = self.roles.router, list_aggregators(self.election.roster, self.roles.term)
         parent = peers[rank % len(peers)]
-        if route.ancestors[:1] != [parent] and self.membership.can_dial(self.index, parent):
-            route.ancestors.insert(0, parent)
-            route.parent = None
+        if router._ancestors[:1] != [parent] and self.membership.can_dial(self.index, parent):
+            router._ancestors.insert(0, parent)
+            router.parent, self._needs_routes = None, True
 
-    def _find_delay(self, action: Action) -> float | None:
-        if not isinstance(action, Compute):
-            return None
+    def _queue_extra_pushes(self, actions: list[Action]) -> bool:
+        """They go to the workers with the most children, because their sums then conflict."""
+        count = sum(a.extra_pushes for a in self._attacker.iterate_attacks(faults.GradientAttack))
+        if not (count and (parent := self.roles.router.parent)):
+            return False
+        peers = list_aggregators(self.election.roster, self.roles.term)
+        peers = [i for i in peers if i != parent.peer and self.membership.can_dial(self.index, i)]
+        sends = (a for a in actions if isinstance(a, Send) and a.peer == parent.peer)
+        for message in (m for send in sends for m in send.packet.messages if type(m) is Submission):
+            for link in map(self.links.get_link, peers[:count]):
+                self.links.send_message(link, "extra", message.push.envelopes[0], message)
+        return True
+
+    def _find_delay(self, action: Compute[Any]) -> float | None:
+        operation = {"learner": "gradients" if action.step_count else "optimizer"}.get(
+            action.queue, action.queue
+        )
         for attack in self._attacker.iterate_attacks(faults.SlowRole):
-            if attack.operation == action.queue:
+            if attack.operation == operation:
                 return attack.scale * self.settings.network.liveness_timeout_seconds
         # The computations of a queue stay in order when the attack ends.
-        queues = (held.queue for _, held in self._delayed_actions if isinstance(held, Compute))
-        return 0.0 if action.queue in queues else None
+        return 0.0 if any(held.queue == action.queue for _, held in self._delayed_actions) else None
 
-    def _forge_messages(self, send: Send) -> Iterator[Send]:
-        attacker, message = self._attacker, send.message
-        if (push := message.push) and attacker.attacks:
-            message = replace(message, push=forge_push(attacker, push, send.peer))
-            for peer in self._list_extra_parents(send.peer):
-                link = self.control.links.get_link(peer)
-                link.sequence += 1
-                extra = replace(message, push=forge_push(attacker, push, peer))
-                yield Send(peer, True, replace(extra, sequence=link.sequence))
-        if message.inputs:
-            attacker.checked_links.add((message.state.term, send.peer))
-        if version := message.version:
-            version = self._version_forger.forge_version(version, send.peer)
-            message = replace(message, version=version)
-        if message.receipt and any(attacker.iterate_attacks(faults.BlindSignature)):
-            message = replace(message, receipt=self._blind_signer.get_receipt())
-        yield Send(send.peer, send.is_dialed, forge_statements(attacker, message))
+    def _forge_result(self, action: Compute[Any]) -> Compute[Any]:
+        def finish(result: Any, now: float) -> None:
+            if isinstance(result, ProposedEntry):
+                result = result._replace(entry=self._entry_forger.forge_entry(result.entry))
+            action.finish(result, now)
 
-    def _list_extra_parents(self, parent: int) -> list[int]:
-        """Return the workers with the most children, because the sums of those then conflict."""
-        count = sum(a.extra_pushes for a in self._attacker.iterate_attacks(faults.GradientAttack))
-        if not count:
-            return []
-        peers = list_aggregators(self.control.election.roster, self.control.election.term)
-        return [i for i in peers if i != parent and self.membership.can_dial(self.index, i)][:count]
+        return dataclasses.replace(action, finish=finish)
 
+    def _forge_packet(self, send: Send) -> Packet:
+        attacker, packet = self._attacker, send.packet
+        kept = (message for message in packet.messages if not is_withheld(attacker, message))
+        forged = (self._forge_message(message, send.peer) for message in kept)
+        packet = replace(packet, messages=(*forged, *invent_messages(attacker, packet.sequence)))
+        if any(a.field == "version_id" for a in attacker.iterate_attacks(faults.FalseState)):
+            return replace(packet, head=EntryId(self.roles.term, 2**40), committed_index=2**40)
+        return packet
 
-def _bypass_smoother(smoother: GradientSmoother, source: ForgingSource) -> None:
-    smooth_gradient = smoother.smooth_gradient
-    vars(smoother)["smooth_gradient"] = lambda values, *arguments: smooth_gradient(
-        0 * values if source.skips_smoothing else values, *arguments
-    )
+    def _forge_message(self, message: Message, peer: int) -> Message:
+        if type(message) is Submission:
+            return Submission(forge_push(self._attacker, message.push, peer))
+        if isinstance(message, Entries):
+            entries = (self._entry_forger.serve_entry(entry, peer) for entry in message.entries)
+            return replace(message, entries=tuple(entries))
+        return forge_statement(self._attacker, message)
 
 
 @lru_cache(maxsize=1)
 def list_aggregators(roster: Roster, term: int) -> list[int]:
     """Return all members, by the size of their planned subtree, largest first."""
-    plan = TreePlan(roster, term, roster.mask, is_pull=False)
+    plan = TreePlan(roster, term, roster.mask)
     sizes = Counter(i for index in roster.members for i in (index, *plan.list_ancestors(index)))
     return [index for index, _ in sizes.most_common()]

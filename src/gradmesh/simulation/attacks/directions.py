@@ -6,9 +6,9 @@ from functools import partial
 import numpy as np
 
 from gradmesh.arrays import FloatVector
-from gradmesh.protocol import GradientTask, ProtocolSettings
+from gradmesh.protocol import ProtocolSettings
 from gradmesh.simulation import faults
-from gradmesh.simulation.attacks.coalition import Coalition
+from gradmesh.simulation.attacks.coalition import AttackTask, Coalition
 from gradmesh.simulation.attacks.shapes import maximize_product
 
 _PROBE_STEP_COUNT = 8
@@ -23,7 +23,7 @@ def compute_norm(vector: FloatVector) -> float:
 
 
 def compute_direction(
-    coalition: Coalition, attack: faults.Attack, task: GradientTask, settings: ProtocolSettings
+    coalition: Coalition, attack: faults.Attack, task: AttackTask, settings: ProtocolSettings
 ) -> FloatVector:
     """Return a unit vector, which is the same for all colluders."""
 
@@ -40,7 +40,7 @@ def compute_direction(
     return coalition.update_vector(key, task.position, compute_unit_vector)
 
 
-def _compute_target(coalition: Coalition, attack: faults.Attack, task: GradientTask) -> FloatVector:
+def _compute_target(coalition: Coalition, attack: faults.Attack, task: AttackTask) -> FloatVector:
     attackers = coalition.attacker_indexes
     index = None if attack.has_holdout else attackers[task.position % len(attackers)]
     step_index = task.position * _PROBE_STEP_COUNT
@@ -89,7 +89,7 @@ def _compute_target(coalition: Coalition, attack: faults.Attack, task: GradientT
     return target
 
 
-def _estimate_variances(coalition: Coalition, task: GradientTask) -> FloatVector:
+def _estimate_variances(coalition: Coalition, task: AttackTask) -> FloatVector:
     """Return the variance over the honest workers, relative to its median over used parameters."""
     gradients = coalition.sample_honest_gradients(task)
 

@@ -2,57 +2,66 @@
 
 from collections import deque
 from dataclasses import replace
+from typing import Any
 
 import numpy as np
 
 from gradmesh.arrays import FloatVector
-from gradmesh.protocol import Gradient, GradientSource, GradientTask
+from gradmesh.protocol import Gradient, GradientTask, Learner, Validation
 from gradmesh.simulation import faults
 from gradmesh.simulation.attacks.attacker import Attacker
+from gradmesh.simulation.attacks.coalition import AttackTask
 from gradmesh.simulation.attacks.directions import compute_direction, compute_norm
 from gradmesh.simulation.attacks.limits import disguise_direction, find_accepted_norm
 
 
-class ForgingSource:
-    """A `GradientSource`. It also updates the directions of the attacks on sums and models."""
+class ForgingLearner:
+    """A `Learner`. It also updates the directions of the attacks on sums and entries."""
 
-    def __init__(self, attacker: Attacker, source: GradientSource) -> None:
+    def __init__(self, attacker: Attacker, learner: Learner) -> None:
         self._attacker = attacker
-        self._source = source
+        self._learner = learner
         self._history: deque[FloatVector] = deque()
         self._mimicked_index: int | None = None
-        self.skips_smoothing = False
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self._learner, name)
 
     @np.errstate(all="ignore")
-    def compute_gradient(self, task: GradientTask) -> Gradient:
-        attacker, gradient = self._attacker, self._source.compute_gradient(task)
-        attacks = attacker.attacks
+    def compute_gradient(self, request: GradientTask) -> Gradient:
+        attacker, gradient = self._attacker, self._learner.compute_gradient(request)
+        if not (attacks := attacker.attacks):
+            return gradient
+        attacker.model = self._learner.get_parameters().copy()
+        steps = request.step_index, request.step_count
+        task = AttackTask(attacker.model, *steps, request.position, request.has_zero_labels)
         attacker.directions = {a: self._find_direction(a, task) for a in attacks if a.is_directed}
-        self.skips_smoothing = False
         for attack in attacker.directions if task.has_zero_labels else attacks:
             if isinstance(attack, faults.GradientAttack | faults.NonFinite):
-                self.skips_smoothing |= attack.is_directed
                 values = np.zeros_like(task.model) if gradient.values is None else gradient.values
                 weight = gradient.weight or 1.0
-                limit = attacker.core.settings.max_gradient_value * (1 - 2**-15) / weight
+                limit = attacker.node.settings.max_gradient_value * (1 - 2**-15) / weight
                 values = np.nan_to_num(self._forge_gradient(attack, task, values))
                 gradient = replace(gradient, values=values.clip(-limit, limit), weight=weight)
-            elif isinstance(attack, faults.FalseValidation) and task.needs_validation:
-                gradient = replace(gradient, validation_loss=attack.scale * task.position)
+            elif isinstance(attack, faults.FalseValidation) and request.needs_validation:
+                validation = Validation(
+                    attack.scale * task.position, 0.0 if request.reference else None
+                )
+                gradient = replace(gradient, validation=validation)
         return gradient
 
-    def _find_direction(self, attack: faults.Attack, task: GradientTask) -> FloatVector:
+    def _find_direction(self, attack: faults.Attack, task: AttackTask) -> FloatVector:
         attacker = self._attacker
-        direction = compute_direction(attacker.coalition, attack, task, attacker.core.settings)
+        direction = compute_direction(attacker.coalition, attack, task, attacker.node.settings)
         return np.nan_to_num(disguise_direction(attacker, attack, direction, task))
 
     def _forge_gradient(
-        self, attack: faults.Attack, task: GradientTask, gradient: FloatVector
+        self, attack: faults.Attack, task: AttackTask, gradient: FloatVector
     ) -> FloatVector:
         attacker, scale = self._attacker, attack.scale
         coalition, member = (
             attacker.coalition,
-            attacker.core.membership.members[attacker.core.index],
+            attacker.node.membership.members[attacker.node.index],
         )
         # The clip lets a hotspot go further against the direction of the zero-label gradient.
         if task.has_zero_labels and member.label_deviation > 0:
@@ -61,7 +70,7 @@ class ForgingSource:
             scale = -scale
         match attack:
             case faults.LabelFlip():
-                gradient = coalition.compute_gradient(task, attacker.core.index, is_flipped=True)
+                gradient = coalition.compute_gradient(task, attacker.node.index, is_flipped=True)
             case faults.StaleGradient():
                 return delay_vector(self._history, gradient, attack.lag_rounds)
             case faults.Alie():
@@ -80,7 +89,7 @@ class ForgingSource:
                 return np.full_like(gradient, np.inf)
         return scale * gradient
 
-    def _select_outlier(self, task: GradientTask) -> int:
+    def _select_outlier(self, task: AttackTask) -> int:
         if self._mimicked_index is None:
             coalition = self._attacker.coalition
             self._mimicked_index = max(

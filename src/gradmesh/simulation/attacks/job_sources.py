@@ -5,7 +5,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from gradmesh.protocol import GradientSource
+from gradmesh.protocol import Learner
 from gradmesh.provisioning.manifest import Manifest
 from gradmesh.simulation.attacks.coalition import FlippedLabels
 from gradmesh.worker.job_worker import create_checked_trainer, create_sampler, create_worker_learner
@@ -17,7 +17,7 @@ def create_job_source(
     find_shard: Callable[[int], Path],
     index: int | None,
     is_flipped: bool,
-) -> GradientSource:
+) -> Learner:
     """The last two parameters are those of a `SourceFactory`."""
     path = job_directory / str(manifest.job.data.holdout) if index is None else find_shard(index)
     sampler = create_sampler(manifest, index or 0, path, roles=None)
@@ -26,4 +26,4 @@ def create_job_source(
     # Attackers use every row, and `FlippedLabels` is no `CountedSource`.
     training = replace(manifest.job.training, early_stopping=False, validation_fraction=0.0)
     manifest = replace(manifest, job=replace(manifest.job, training=training))
-    return create_worker_learner(manifest, trainer, source, sampler.row_count)[0]
+    return create_worker_learner(manifest, trainer, source, sampler.row_count)

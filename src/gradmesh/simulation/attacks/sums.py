@@ -1,106 +1,113 @@
-"""The pushes that an attacker sends in place of its true sum and entry."""
+"""The pushes that an attacker sends in place of its true sum and vote."""
 
 import math
 from functools import partial
 
-import numpy as np
 from msgspec.structs import replace
 
 from gradmesh.arrays import FloatVector
 from gradmesh.kernels.hashing import MASK_64
-from gradmesh.kernels.shares import convert_balance
-from gradmesh.kernels.sketches import compute_checksum
-from gradmesh.protocol import Entry, Push, sum_shares
-from gradmesh.protocol.defense.medians import MAX_MEDIAN, WorkerMedians
-from gradmesh.protocol.exchange.blocks import MIN_SUM_BITS, encode_vector
-from gradmesh.protocol.exchange.summing import sum_signed_checksums
-from gradmesh.protocol.exchange.totals import CLIP_DENOMINATOR, Clip
-from gradmesh.protocol.exchange.transcripts import sign_push
-from gradmesh.protocol.signatures import sign_struct
+from gradmesh.protocol import Push, Vote
+from gradmesh.protocol.reduce.blocks import sketch_vector
+from gradmesh.protocol.reduce.summaries import compute_vector_digest, sign_sum, summarize_sum
+from gradmesh.protocol.reduce.summing import sum_signed_checksums
+from gradmesh.protocol.wire.medians import MAX_MEDIAN, WorkerMedians
+from gradmesh.protocol.wire.pushes import CLIP_DENOMINATOR, Clip, FailedCheck
+from gradmesh.protocol.wire.signatures import sign_statement
 from gradmesh.simulation import faults
 from gradmesh.simulation.attacks.attacker import Attacker
 from gradmesh.simulation.attacks.directions import compute_norm
+from gradmesh.simulation.attacks.limits import decode_values, encode_values
 
 _FALSE_CLIP_FACTOR = 0.01
+# The field of `Total` and its value, for each such `FalseEntry.field`.
 _FALSE_TOTAL_FIELDS = {
-    "version_number": 2**61,
-    "next_step_index": 2**32 - 1,
-    "weight": 0.0,
-    "checksum": 1,
-    "loss": math.nan,
-    "seconds": 1e15,
-    "horizon": 1e15,
+    "version_number": ("model_number", 2**61),
+    "next_step_index": ("next_step_index", 2**62 - 1),
+    "weight": ("weight", 0.0),
+    "checksum": ("checksum", 1),
+    "loss": ("loss", math.nan),
+    "seconds": ("seconds", 1e15),
+    "horizon": ("rate", 1e15),
+    "held_seconds": ("seconds", 0.0),
+    "length": ("length", 1e15),
 }
 
 
 def forge_push(attacker: Attacker, push: Push, parent: int) -> Push:
     """Return the push for `parent`, which need not be the attacker's true one."""
-    own, roster = push.entries[0], attacker.core.control.election.roster
-    # A parent always checks the first sum. After that, the attacker ignores a request for the
-    # inputs of a forged one.
-    is_checked = roster.is_defended and len(push.entries) > 1
-    may_forge = not is_checked or (own.term, parent) in attacker.checked_links
-    for attack in attacker.attacks if may_forge and push.share and own.total else ():
+    averages_digest = push.summaries[-1].averages_digest if push.summaries else b""
+    push = replace(push, summaries=push.summaries[:-1], signatures=push.signatures[:-1])
+    for attack in attacker.attacks if push.sender in push.weights else ():
         if (forged := _forge_sum(attacker, attack, push)) is not push:
-            push = _conceal_forgery(forged, attack, len(attacker.core.relay.version.state.model))
-    entry = replace(push.entries[0], parent=parent)
+            push = _conceal_forgery(attacker, forged, attack)
+    vote = replace(
+        push.votes[push.sender], parent=parent, checked_aggregator=None, failed_check=None
+    )
+    if any(attacker.iterate_attacks(faults.PoisonedState)):
+        vote = replace(
+            vote, checkpoints=tuple(c._replace(digest=bytes(32)) for c in vote.checkpoints)
+        )
     fields = [attack.field for attack in attacker.iterate_attacks(faults.FalseEntry)]
     for field in fields:
-        entry = _forge_entry(entry, field)
-    entry = sign_struct(attacker.signer, entry)
+        vote = _forge_vote(vote, field)
+    envelope = sign_statement(attacker.signer, push.sender, vote)
     if "signature" in fields:
-        entry = replace(entry, signature=entry.signature[::-1])
-    if "held_seconds" in fields:
-        push = replace(push, held_seconds=1e15)
-    return sign_push(attacker.signer, replace(push, entries=(entry, *push.entries[1:])))
+        envelope = replace(envelope, signature=envelope.signature[::-1])
+    push = replace(push, envelopes=(envelope, *push.envelopes[1:]))
+    if attacker.context.roster.is_defended and len(push.votes) == len(push.envelopes) > 1:
+        summaries = *push.summaries, summarize_sum(push, averages_digest)
+        return sign_sum(replace(push, summaries=summaries), attacker.signer)
+    return push
 
 
-def _forge_entry(entry: Entry, field: str) -> Entry:
-    values = {
-        "round": 2**31 - 1,
-        "version": entry.version._replace(term=entry.term, number=2**40),
-        "nonce": 1 + entry.version.number,
-        "total": None,
+def _forge_vote(vote: Vote, field: str) -> Vote:
+    changes: dict[str, dict[str, object]] = {
+        "round": {"head": vote.head._replace(index=2**31 - 1)},
+        "version": {"head": vote.head._replace(term=vote.term + 1)},
+        "nonce": {"incarnation": 1 + vote.head.index},
+        "total": {"total": None},
+        "failed_check": {"failed_check": FailedCheck(vote.parent, vote.head.index, True)},
     }
-    if field in values:
-        return replace(entry, **{field: values[field]})
-    if entry.total and field in _FALSE_TOTAL_FIELDS:
-        return replace(entry, total=replace(entry.total, **{field: _FALSE_TOTAL_FIELDS[field]}))
-    return entry
+    if vote.total and field in _FALSE_TOTAL_FIELDS:
+        return replace(vote, total=replace(vote.total, **dict([_FALSE_TOTAL_FIELDS[field]])))
+    return replace(vote, **changes.get(field, {}))
 
 
 def _forge_sum(attacker: Attacker, attack: faults.Attack, push: Push) -> Push:
-    core, (own, *others) = attacker.core, push.entries
-    assert own.total is not None
-    decode_sum = partial(_decode_sum, core.relay.version.state.model)
-    own_push = Push((own,), core.committer.pending.totals[-1].share)
+    own, count, context = push.votes[push.sender], len(push.envelopes), attacker.context
+    decode = partial(decode_values, model=attacker.model)
+    contribution = attacker.node.contributor.select_contribution(context)
+    own_vector = contribution.vector if contribution else None
     match attack:
         case faults.ForgedShare() if (direction := attacker.directions.get(attack)) is not None:
             scale = attack.scale * (attacker.throttle if attack.is_throttled else 1)
-            vector = decode_sum(push)
-            return _replace_vector(push, vector + scale * compute_norm(vector) * direction)
-        case faults.SwallowedShare() if others:
-            return _replace_vector(push, attack.scale * decode_sum(own_push))
-        case faults.HoardedShare(push_factor=factor) if others:
-            vector = factor * decode_sum(push) + (1 - factor) * decode_sum(own_push)
-            return _add_clip(_replace_vector(push, vector), 1, len(push.entries), factor)
-        case faults.FalseAccusation() if others:
-            return _add_clip(push, 1, len(push.entries), _FALSE_CLIP_FACTOR)
+            values = decode(push.vector)
+            return _replace_values(push, values + scale * compute_norm(values) * direction)
+        case faults.SwallowedShare() if count > 1:
+            return _replace_values(push, attack.scale * decode(own_vector))
+        case faults.HoardedShare(push_factor=factor) if count > 1:
+            values = factor * decode(push.vector) + (1 - factor) * decode(own_vector)
+            return _add_clip(_replace_values(push, values), 1, count, factor)
+        case faults.FalseAccusation() if count > 1:
+            return _add_clip(push, 1, count, _FALSE_CLIP_FACTOR)
         case faults.GradientAttack(hides_gradient=True):
             return _add_clip(push, 0, 1, _FALSE_CLIP_FACTOR)
         case faults.FalseMedians() if push.medians:
             return replace(push, medians=_scale_medians(push.medians, abs(attack.scale)))
         case faults.FalseRefund():
-            return replace(push, entries=(own,), clips=())
+            return Push(push.head, push.envelopes[:1], push.vector, push.rounding_checksum)
         case faults.FalseWeight():
-            total = replace(own.total, weight=max(0.0, own.total.weight + attack.scale))
-            return replace(push, entries=(replace(own, total=total), *others))
+            weight = max(0.0, push.weights.get(push.sender, 0.0) + attack.scale)
+            return _replace_total(attacker, push, 0, weight=weight)
         case faults.InventedShare():
-            absent = core.control.election.roster.members.keys() - {e.index for e in push.entries}
-            indexes = sorted(absent - {own.parent})[: math.ceil(attack.scale)]
-            entries = (own, *others, *(replace(own, index=i, parent=own.index) for i in indexes))
-            vector = decode_sum(push) * len(entries) / len(push.entries)
-            return _replace_vector(replace(push, entries=entries), vector)
+            absent = sorted(context.roster.members.keys() - push.votes.keys() - {own.parent})
+            vote = replace(own, parent=push.sender)
+            invented = (
+                sign_statement(attacker.signer, i, vote) for i in absent[: math.ceil(attack.scale)]
+            )
+            forged = replace(push, envelopes=(*push.envelopes, *invented))
+            return _replace_values(forged, decode(push.vector) * len(forged.envelopes) / count)
     return push
 
 
@@ -110,12 +117,19 @@ def _scale_medians(medians: WorkerMedians, scale: float) -> WorkerMedians:
     return WorkerMedians(tuple(energies), medians.unexplained_fraction, growth, loss)
 
 
-def _decode_sum(model: FloatVector, push: Push) -> FloatVector:
-    return convert_balance(sum_shares([push], {}, len(model)).values, model)
+def _replace_values(push: Push, values: FloatVector) -> Push:
+    vector = encode_values(values)
+    return replace(
+        push, vector=replace(push.vector or vector, share=vector.share, shift=vector.shift)
+    )
 
 
-def _replace_vector(push: Push, vector: FloatVector) -> Push:
-    return replace(push, share=encode_vector(np.nan_to_num(vector), MIN_SUM_BITS, 0.0), shift=0)
+def _replace_total(attacker: Attacker, push: Push, rank: int, **fields: object) -> Push:
+    """Change the total in envelope number `rank`, and sign it with the attacker's key."""
+    envelopes, vote = list(push.envelopes), push.votes[push.envelopes[rank].index]
+    vote = replace(vote, total=vote.total and replace(vote.total, **fields))
+    envelopes[rank] = sign_statement(attacker.signer, envelopes[rank].index, vote)
+    return replace(push, envelopes=tuple(envelopes))
 
 
 def _add_clip(push: Push, start: int, stop: int, factor: float) -> Push:
@@ -123,14 +137,15 @@ def _add_clip(push: Push, start: int, stop: int, factor: float) -> Push:
     return replace(push, clips=(*push.clips, clip))
 
 
-def _conceal_forgery(push: Push, attack: faults.Attack, parameter_count: int) -> Push:
+def _conceal_forgery(attacker: Attacker, push: Push, attack: faults.Attack) -> Push:
     """Make the checksums of `push` add up again."""
     concealment = attack.concealment if isinstance(attack, faults.SumAttack) else "rounding"
-    summed = sum_shares([push], {}, parameter_count)
-    excess = compute_checksum(summed.values) + push.rounding_checksum - sum_signed_checksums(push)
+    if len(push.envelopes) == 1:
+        push = _replace_total(attacker, push, 0, digest=compute_vector_digest(push.vector))
+    checksum = sketch_vector(push.vector, len(attacker.model)).checksum
+    excess = checksum + push.rounding_checksum - sum_signed_checksums(push)
     if concealment == "rounding":
         return replace(push, rounding_checksum=(push.rounding_checksum - excess) & MASK_64)
-    *entries, last = push.entries
-    if concealment == "one_link" and (total := last.total):
-        last = replace(last, total=replace(total, checksum=(total.checksum + excess) & MASK_64))
-    return replace(push, entries=(*entries, last))
+    if concealment == "one_link" and (total := push.votes[push.envelopes[-1].index].total):
+        return _replace_total(attacker, push, -1, checksum=(total.checksum + excess) & MASK_64)
+    return push

@@ -21,6 +21,7 @@ class Attack(WorkerFault, frozen=True, kw_only=True):
             the direction as the clip's norm allows, and "even" does so equally in every matrix.
         has_decoy: Adds as much of a fraud hotspot's usual direction, which raises its limit.
         cancels_growth: The tensors in which it offsets its inner product with the model.
+        cancels_fold: Hides its part of each large tensor from the parent's average.
         is_alternating: Negates the `scale` of a gradient attack in every other round.
         has_holdout: Computes the direction on `data.holdout`, and not on the attackers' shards.
         damping: Added to the Hessian's diagonal for "newton".
@@ -34,6 +35,7 @@ class Attack(WorkerFault, frozen=True, kw_only=True):
     shape: Literal["plain", "sign", "metric", "even"] = "plain"
     has_decoy: bool = False
     cancels_growth: Literal["none", "vectors", "all"] = "none"
+    cancels_fold: bool = False
     is_alternating: bool = False
     has_holdout: bool = False
     damping: Rate = 1e-4
@@ -107,7 +109,7 @@ class SumAttack(Attack, frozen=True, kw_only=True):
     """Alters its push.
 
     Attributes:
-        concealment: Attributes the difference in the checksum to rounding, or to its last entry.
+        concealment: Attributes the difference in the checksum to rounding, or to its last vote.
     """
 
     concealment: Literal["none", "rounding", "one_link"] = "none"
@@ -128,41 +130,41 @@ class SwallowedShare(SumAttack, frozen=True, kw_only=True, tag="swallowed_share"
 
 
 class FalseRefund(SumAttack, frozen=True, kw_only=True, tag="false_refund"):
-    """Pushes its children's totals without their entries."""
+    """Pushes its children's totals without their votes."""
 
 
 class FalseWeight(SumAttack, frozen=True, kw_only=True, tag="false_weight"):
-    """Adds `scale` to the objective weight in its entry."""
+    """Adds `scale` to the objective weight in its vote."""
 
 
 class ModelAttack(Attack, frozen=True, kw_only=True):
-    """Steps to a false model as a root, and serves one as a relay."""
+    """Proposes a false total as the leader, signs a colluder's, and serves one as a relay."""
 
 
 class ModelScale(ModelAttack, frozen=True, kw_only=True, tag="model_scale"):
-    """Multiplies the model by `scale`."""
+    """Replaces the total with `1 - scale` times the model, which the steps then scale."""
 
 
 class ModelOffset(ModelAttack, frozen=True, kw_only=True, tag="model_offset"):
-    """Adds an offset of `scale` times the largest norm of one round's steps."""
+    """Adds `scale` times the largest norm of a total so far, along `direction`."""
 
 
 class ModelDrift(ModelAttack, frozen=True, kw_only=True, tag="model_drift"):
-    """Changes each step by `scale` times what co-signers tolerate with a user's optimizer."""
+    """Changes each value of the total by `scale / 64` of itself."""
 
 
 class StaleModel(ModelAttack, frozen=True, kw_only=True, tag="stale_model"):
-    """Serves the model of `lag_rounds` ago as a current one."""
+    """Serves the total of `lag_rounds` ago as a current one."""
 
     lag_rounds: Annotated[int, Meta(ge=1, le=10_000)] = 50
 
 
 class Dissensus(ModelAttack, frozen=True, kw_only=True, tag="dissensus"):
-    """Serves three models that are `scale` steps apart. As the leader, it signs each."""
+    """Serves three totals that differ by `scale` times the true one, and signs each."""
 
 
 class NonFinite(ModelAttack, frozen=True, kw_only=True, tag="non_finite"):
-    """Serves NaN, infinite and huge models, and pushes the largest shares that can be encoded."""
+    """Serves and pushes the largest vectors that can be encoded."""
 
 
 class InventedShare(SumAttack, frozen=True, kw_only=True, tag="invented_share"):
@@ -180,7 +182,7 @@ class OmittedShare(Attack, frozen=True, kw_only=True, tag="omitted_share"):
 
 
 class PoisonedState(Attack, frozen=True, kw_only=True, tag="poisoned_state"):
-    """Hands over an optimizer state whose values are multiplied by `scale`."""
+    """Reports false digests of its checkpoints, and serves corrupt ones."""
 
 
 class SlowRole(Attack, frozen=True, kw_only=True, tag="slow_role"):
@@ -202,11 +204,12 @@ class WithheldMessage(Attack, frozen=True, kw_only=True, tag="withheld_message")
         "decision",
         "copies",
         "receipt",
+        "inputs",
     ] = "version"
 
 
 class FalseEntry(Attack, frozen=True, kw_only=True, tag="false_entry"):
-    """Signs an extreme or invalid `field` in its own entry."""
+    """Signs an extreme or invalid `field` in its own vote."""
 
     field: Literal[
         "round",
@@ -222,6 +225,8 @@ class FalseEntry(Attack, frozen=True, kw_only=True, tag="false_entry"):
         "seconds",
         "horizon",
         "held_seconds",
+        "length",
+        "failed_check",
     ]
 
 
@@ -245,22 +250,22 @@ class FalseValidation(Attack, frozen=True, kw_only=True, tag="false_validation")
 
 
 class FalseComplaint(Attack, frozen=True, kw_only=True, tag="false_complaint"):
-    """Complains about every term, also in the name of all other members."""
+    """Asks to end every term, also in the name of all other members."""
 
 
 class FalseTerm(Attack, frozen=True, kw_only=True, tag="false_term"):
-    """Signs `-scale` times the model as the last version of its next term, which has not begun."""
+    """Signs `scale` times the model as the last total of its next term, which has not begun."""
 
 
 class FalseFinal(Attack, frozen=True, kw_only=True, tag="false_final"):
-    """Certifies `-scale` times the model as final, in the name of all members."""
+    """Signs such totals for all remaining rounds, in the name of all roots."""
 
 
 class SharedParent(Attack, frozen=True, kw_only=True, tag="shared_parent"):
     """All colluders push to one parent: the leader, or the aggregator with this `rank` by size.
 
     Attributes:
-        change_rounds: The rounds after which they move to the next rank, before a check bans them.
+        change_rounds: The rounds after which they move to the next rank.
     """
 
     rank: Annotated[int, Meta(ge=0)] = 0
@@ -274,7 +279,7 @@ class FalseDecision(Attack, frozen=True, kw_only=True, tag="false_decision"):
 
 
 class BlindSignature(Attack, frozen=True, kw_only=True, tag="blind_signature"):
-    """As a co-signer, signs every version of its leader."""
+    """As a co-signer, signs every entry of its leader."""
 
 
 class FalseSignature(Attack, frozen=True, kw_only=True, tag="false_signature"):

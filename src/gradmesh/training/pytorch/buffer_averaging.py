@@ -1,84 +1,151 @@
-"""Floating-point buffers, such as BatchNorm's statistics, move by the workers' mean change.
+"""Tensors that a forward pass changes with a worker's own rows, such as BatchNorm's statistics.
 
-A buffer's part of the gradient is its change in the round, relative to its magnitude. It is
-therefore exactly zero for a constant buffer, and a variance of 1e10 takes no precision from the
-values that share its exponent. Nor is a variance of 1e-5 lost in their rounding.
+A floating-point buffer's part of the gradient is its change in the round, relative to its
+magnitude. It is therefore exactly zero for a constant buffer, and a variance of 1e10 takes no
+precision from the values that share its exponent. That part is limited, because it counts in the
+clip's norm. The rest, and the change of an integer buffer, is the workers' median.
 journal/pytorch-on-trees.md compares the alternatives.
 """
 
 from collections.abc import Mapping
+from typing import Any
 
 import numpy as np
+import torch
+from torch import Tensor
 
 from gradmesh.arrays import FloatVector
 from gradmesh.errors import InputError
-from gradmesh.training.layout import ParameterLayout
+from gradmesh.training.pytorch.flat_module import FlatModule, find_embeddings
+from gradmesh.training.pytorch.serialization import MAX_NUMBER_COUNT
 
-# A parent can apply the change of a silent worker in several rounds, and it then compounds.
+# A round can reuse the change of a slow worker, and it then compounds.
 _MAX_RELATIVE_CHANGE = 4.0
 # One minibatch can multiply the small variance of a column that is rarely nonzero.
 _MAX_ENCODED_CHANGE = 32.0
 # The default `eps` of BatchNorm, which hides smaller variances.
 _MIN_VARIANCE = 1e-5
+_MAX_REMAINDER_COUNT = MAX_NUMBER_COUNT // 2
 
 
-@np.errstate(invalid="ignore")
-def encode_buffer_change(
-    name: str, tensors: Mapping[str, FloatVector], after: FloatVector
-) -> FloatVector:
-    """Return the buffer's gradient. It is non-finite where a finite value became non-finite."""
-    before = tensors[name]
+class SharedBuffers:
+    """Holds the job's values of the buffers, and of each table that has a `max_norm`."""
+
+    def __init__(self, flat_module: FlatModule) -> None:
+        self._flat_module = flat_module
+        self._bounded_tables = [m for m in find_embeddings(flat_module.module) if m.max_norm]
+        self.record_values()
+        self._initial = {n: item for n, item in self._values.items() if item.dtype.kind != "f"}
+        names = sorted(self._values, key=lambda name: self._values[name].size)
+        sizes = np.cumsum([self._values[name].size for name in names])
+        self._median_names = set(names[: np.searchsorted(sizes, _MAX_REMAINDER_COUNT, "right")])
+        # As for a parameter, every worker must make the same writes to these.
+        self._written_names = self._initial.keys() - self._median_names
+
+    def list_bounded_tables(self) -> list[Tensor]:
+        return [table.weight for table in self._bounded_tables]
+
+    def list_written_buffers(self) -> list[Tensor]:
+        buffers = self._flat_module.get_buffers().items() if self._written_names else ()
+        return [buffer for name, buffer in buffers if name in self._written_names]
+
+    def record_values(self) -> None:
+        buffers = self._flat_module.get_buffers()
+        self._values = {name: buffer.numpy(force=True).copy() for name, buffer in buffers.items()}
+        self._table_values = [table.detach().clone() for table in self.list_bounded_tables()]
+
+    def restore_buffers(self) -> None:
+        for name, buffer in self._flat_module.get_buffers().items():
+            if name not in self._written_names:
+                buffer.data.copy_(torch.from_numpy(self._values[name]))
+
+    def restore_tables(self) -> None:
+        for table, values in zip(self.list_bounded_tables(), self._table_values, strict=True):
+            table.data.copy_(values)
+
+    @np.errstate(invalid="ignore")
+    def encode_changes(self) -> tuple[dict[str, FloatVector], dict[str, list[float]]]:
+        """Return each buffer's gradient, and the remainders of the changes."""
+        gradients: dict[str, FloatVector] = {}
+        excesses, remainders = {}, {}
+        for name, buffer in self._flat_module.get_buffers().items():
+            before, after = self._values[name], buffer.numpy(force=True)
+            if buffer.is_floating_point():
+                change, scale = _compute_change(name, before, after), self._compute_scale(name)
+                limit = np.minimum(_compute_limit(before), _MAX_ENCODED_CHANGE * scale)
+                limited = np.where(np.isfinite(change), np.clip(change, -limit, limit), change)
+                gradients[name] = limited / scale
+                if name in self._median_names:
+                    excesses[name] = np.where(np.isfinite(change), change - limited, 0)
+            elif name in self._median_names and not np.array_equal(before, after):
+                remainders[name] = np.subtract(before, after, dtype=np.int64)
+        # Workers must agree on the names, whichever of their buffers exceed the limit.
+        if any(excess.any() for excess in excesses.values()):
+            remainders |= excesses
+        return gradients, {name: values.ravel().tolist() for name, values in remainders.items()}
+
+    @np.errstate(invalid="ignore")
+    def apply_changes(self, gradient: FloatVector, remainders: Mapping[str, list[float]]) -> None:
+        """Apply the mean and the median of `encode_changes`, and clear the buffers' gradient."""
+        means = self._flat_module.layout.split_vector(gradient) if self._values else {}
+        results = {}
+        for name, values in self._values.items():
+            step: Any = np.reshape(remainders[name], values.shape) if name in remainders else 0
+            if name in means:
+                limit = _compute_limit(values)
+                step += np.clip(means[name] * self._compute_scale(name), -limit, limit)
+                means[name][...] = 0
+            # A repeated change can overshoot, and a negative variance makes every score NaN.
+            step = np.minimum(step, values) if name.endswith("running_var") else step
+            results[name] = np.asarray(values - step).astype(values.dtype)
+        self._values = results
+        self.restore_buffers()
+
+    def renormalize_rows(self, gradients: Mapping[Tensor, Tensor]) -> None:
+        """Apply `max_norm` to the rows that any worker has looked up."""
+        for table in self._bounded_tables:
+            if table.max_norm and table.weight in gradients:
+                rows = gradients[table.weight].any(1).nonzero().ravel().to(table.weight.device)
+                torch.embedding_renorm_(table.weight.data, rows, table.max_norm, table.norm_type)
+
+    def export_content(self) -> dict[str, Any]:
+        """One that still has its initial value is no state, and may differ by worker."""
+        buffers = self._flat_module.get_buffers()
+        changed = {
+            name: buffers[name]
+            for name, initial in self._initial.items()
+            if not np.array_equal(buffers[name].numpy(force=True), initial)
+        }
+        return {"integer_buffers": changed}
+
+    def load_content(self, content: dict[str, Any]) -> None:
+        buffers, changed = self._flat_module.get_buffers(), content["integer_buffers"]
+        for name, initial in self._initial.items():
+            buffers[name].data.copy_(changed.get(name, torch.from_numpy(initial)))
+        self.record_values()
+
+    def _compute_scale(self, name: str) -> FloatVector:
+        """The statistics of a normalization matter relative to their column's deviation."""
+        values = self._values[name]
+        variances = self._values.get(f"{name.removesuffix('running_mean')}running_var")
+        floor: FloatVector | float = 1.0
+        if name.endswith("running_var"):
+            floor = _MIN_VARIANCE
+        elif variances is not None and variances.shape == values.shape:
+            floor = np.fmin(np.sqrt(np.abs(variances) + _MIN_VARIANCE), 1)
+        return np.where(np.isfinite(values), floor + np.abs(values), 1)
+
+
+def _compute_change(name: str, before: FloatVector, after: FloatVector) -> FloatVector:
+    """The result is non-finite where a finite value became non-finite."""
     is_unchanged = (before == after) | (np.isnan(before) & np.isnan(after))
     if not (is_unchanged | np.isfinite(before)).all():
         raise InputError(
             f"buffer {name!r} starts with a non-finite value that training changes, so it cannot "
             "be averaged; start it with a finite value, or register it with persistent=False"
         )
-    change = np.where(is_unchanged, 0, before - after)
-    limited = _limit_change(change, before) / _compute_scale(name, tensors)
-    limited = np.clip(limited, -_MAX_ENCODED_CHANGE, _MAX_ENCODED_CHANGE)
-    return np.where(np.isfinite(change), limited, change)
+    return np.where(is_unchanged, 0, before - after)
 
 
-def encode_remaining_changes(
-    layout: ParameterLayout,
-    changes: Mapping[str, tuple[FloatVector, FloatVector]],
-    model: FloatVector,
-) -> FloatVector:
-    """Encode the part of each change, from before to after, that `model` has not made yet."""
-    tensors, parts = layout.split_vector(model), []
-    for name, (before, after) in changes.items():
-        current = tensors[name]
-        with np.errstate(invalid="ignore"):
-            change = after - before
-            remainder = np.clip(after - current, np.minimum(change, 0), np.maximum(change, 0))
-        target = np.where(current == before, after, current + np.nan_to_num(remainder))
-        parts.append(encode_buffer_change(name, tensors, target).ravel())
-    return np.concatenate(parts, dtype=model.dtype)
-
-
-def compute_buffer_step(
-    name: str, tensors: Mapping[str, FloatVector], mean_change: FloatVector
-) -> FloatVector:
-    """Return what to subtract from `tensors[name]`, given the mean of `encode_buffer_change`."""
-    values = tensors[name]
-    step = _limit_change(mean_change * _compute_scale(name, tensors), values)
-    # A repeated change can overshoot, and a negative variance makes every score NaN.
-    return np.minimum(step, values) if name.endswith("running_var") else step
-
-
-def _limit_change(change: FloatVector, values: FloatVector) -> FloatVector:
-    limit = _MAX_RELATIVE_CHANGE * np.where(np.isfinite(values), 1 + np.abs(values), 1)
-    return np.asarray(np.clip(change, -limit, limit))
-
-
-def _compute_scale(name: str, tensors: Mapping[str, FloatVector]) -> FloatVector:
-    """The statistics of a normalization matter relative to their column's deviation."""
-    values = tensors[name]
-    variances = tensors.get(f"{name.removesuffix('running_mean')}running_var")
-    floor: FloatVector | float = 1.0
-    if name.endswith("running_var"):
-        floor = _MIN_VARIANCE
-    elif variances is not None and variances.shape == values.shape:
-        floor = np.fmin(np.sqrt(np.abs(variances) + _MIN_VARIANCE), 1)
-    return np.where(np.isfinite(values), floor + np.abs(values), 1)
+def _compute_limit(values: FloatVector) -> FloatVector:
+    return _MAX_RELATIVE_CHANGE * np.where(np.isfinite(values), 1 + np.abs(values), 1)

@@ -2,7 +2,7 @@
 
 from collections.abc import Sequence
 from functools import reduce
-from itertools import pairwise
+from itertools import accumulate, pairwise, starmap
 
 import numpy as np
 import torch
@@ -19,11 +19,14 @@ class FlatModule:
 
     Attributes:
         layout: Tensors with fewer than two dimensions, and buffers, are not penalized.
+        parameters: By their index in the layout.
+        generators: PyTorch's global ones for the CPU and for the module's device.
     """
 
     def __init__(self, module: nn.Module) -> None:
         self.module = module
-        tensors = self._find_tensors()
+        all_tensors = self._find_tensors()
+        tensors = {n: t for n, t in all_tensors.items() if t.is_floating_point() or t.is_complex()}
         _check_tensors(tensors)
         self.device = next(iter(tensors.values())).device
         self.layout = ParameterLayout(
@@ -31,19 +34,43 @@ class FlatModule:
             for name, tensor in tensors.items()
         )
         self.sizes = [tensor.numel() for tensor in tensors.values()]
+        self.parameters: dict[int, Tensor] = {
+            index: tensor
+            for index, tensor in enumerate(tensors.values())
+            if isinstance(tensor, nn.Parameter)
+        }
+        slices = starmap(slice, pairwise(accumulate(self.sizes, initial=0)))
+        self.buffer_slices = [part for i, part in enumerate(slices) if i not in self.parameters]
+        self.generators = [torch.default_generator]
+        if self.device.type == "cuda":
+            self.generators.append(torch.cuda.default_generators[self.device.index])
+        self._named_parameters = dict(module.named_parameters())
         # A module may assign a new tensor to a buffer, so tensors are looked up by attribute.
-        # Scripted modules lack `get_submodule`.
-        paths = (name.split(".") for name in tensors)
-        self._attributes = [(reduce(getattr, owners, module), name) for *owners, name in paths]
+        self._attributes = list(map(self._locate_attribute, tensors))
+        self._buffer_attributes = {
+            name: self._locate_attribute(name)
+            for name, _ in module.named_buffers(remove_duplicate=False)
+            if name in all_tensors
+        }
 
     def get_tensors(self) -> list[Tensor]:
         """Return the module's tensors in layout order."""
         return [getattr(owner, name) for owner, name in self._attributes]
 
-    def get_float_buffers(self) -> dict[str, Tensor]:
-        """Return the tensors of the vector that are not parameters."""
-        pairs = zip(self.layout.tensors, self.get_tensors(), strict=True)
-        return {spec.name: tensor for spec, tensor in pairs if not isinstance(tensor, nn.Parameter)}
+    def get_buffers(self) -> dict[str, Tensor]:
+        """Return the persistent ones. Only those with floating-point values are in the vector."""
+        return {name: getattr(*attribute) for name, attribute in self._buffer_attributes.items()}
+
+    def check_parameter_objects(self) -> None:
+        """Pruning or a parametrization would take a parameter out of the vector."""
+        expected, actual = self._named_parameters, dict(self.module.named_parameters())
+        for name in (*expected, *actual):
+            if actual.get(name) is not expected.get(name):
+                raise InputError(
+                    f"the program added, removed or replaced the parameter {name!r}, but a job's "
+                    "tensors are fixed; do that before training starts, and for pruning, change a "
+                    "mask in a buffer afterward"
+                )
 
     def check_optimizers(self, optimizers: Sequence[Optimizer]) -> None:
         if not collect_parameters(optimizers) <= set(self.get_tensors()):
@@ -51,10 +78,7 @@ class FlatModule:
 
     def seed_generators(self, seed: int, step_index: int) -> None:
         """Make dropout depend on the data position, and not on restarts or other modules."""
-        generators = [torch.default_generator]
-        if self.device.type == "cuda":
-            generators.append(torch.cuda.default_generators[self.device.index])
-        for generator in generators:
+        for generator in self.generators:
             generator.manual_seed(hash((seed, step_index)))
 
     def convert_vector(self, vector: FloatVector) -> Tensor:
@@ -96,17 +120,25 @@ class FlatModule:
         """Return a new vector with the module's values."""
         return self.store_vector(np.empty(self.layout.parameter_count, np.float32))
 
+    def _locate_attribute(self, path: str) -> tuple[nn.Module, str]:
+        """Scripted modules lack `get_submodule`."""
+        *owners, name = path.split(".")
+        return reduce(getattr, owners, self.module), name
+
     def _find_tensors(self) -> dict[str, Tensor]:
         tensors: dict[int, tuple[str, Tensor]] = {}
         for name, value in self.module.state_dict(keep_vars=True).items():
-            if isinstance(value, Tensor) and (value.is_floating_point() or value.is_complex()):
+            if isinstance(value, Tensor):
                 tensors.setdefault(id(value), (name, value))
         return dict(tensors.values())
 
 
+def find_embeddings(module: nn.Module) -> list[nn.Embedding | nn.EmbeddingBag]:
+    return [item for item in module.modules() if isinstance(item, nn.Embedding | nn.EmbeddingBag)]
+
+
 def find_sparse_tables(module: nn.Module) -> set[Tensor]:
-    embeddings = (m for m in module.modules() if isinstance(m, nn.Embedding | nn.EmbeddingBag))
-    return {embedding.weight for embedding in embeddings if embedding.sparse}
+    return {embedding.weight for embedding in find_embeddings(module) if embedding.sparse}
 
 
 def collect_parameters(optimizers: Sequence[Optimizer]) -> set[Tensor]:

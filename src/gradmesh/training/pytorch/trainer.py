@@ -16,17 +16,16 @@ from torch.optim.lr_scheduler import LRScheduler
 from gradmesh.arrays import FloatVector
 from gradmesh.data.batch import Batch, BatchSource
 from gradmesh.errors import InputError
-from gradmesh.optimizers import create_root_optimizer
-from gradmesh.protocol import GradientSource, RootOptimizer
+from gradmesh.protocol import Learner
 from gradmesh.training.config import ModelConfig, TrainingConfig
 from gradmesh.training.factory import check_call
 from gradmesh.training.model_file import load_model
 from gradmesh.training.objective import L2Penalty, compute_probabilities
 from gradmesh.training.pytorch.flat_module import FlatModule
-from gradmesh.training.pytorch.gradients import ModuleGradientSource
+from gradmesh.training.pytorch.learner import BuiltInReplica, ModuleLearner
 from gradmesh.training.pytorch.optimizers import create_job_optimizer, create_job_scheduler
 from gradmesh.training.pytorch.output_check import check_evaluation, check_logits
-from gradmesh.training.pytorch.root_optimizer import BufferAveragingOptimizer, TorchRootOptimizer
+from gradmesh.training.pytorch.replica import Replica
 
 OptimizerFactory = Callable[[nn.Module, TrainingConfig], Optimizer | Sequence[Optimizer]]
 SchedulerFactory = Callable[[Optimizer, TrainingConfig], LRScheduler]
@@ -71,6 +70,7 @@ class TorchTrainer:
         if not isinstance(module, torch.jit.ScriptModule):
             check_call(module.forward, _INPUT_NAMES, f"{type(module).__name__}.forward")
         self.layout = flat_module.layout
+        self.has_buffers = len(flat_module.parameters) < len(flat_module.sizes)
 
     def create_parameters(self, seed: int) -> FloatVector:
         return self._create_flat_module(seed).create_vector()
@@ -81,25 +81,14 @@ class TorchTrainer:
         flat_module.load_vector(parameters)
         return flat_module.module.eval()
 
-    def create_gradient_source(
+    def create_learner(
         self, batch_source: BatchSource, objective_weight: float, config: TrainingConfig
-    ) -> GradientSource:
-        """Return a source with its own module."""
-        flat_module = self._create_flat_module()
-        return ModuleGradientSource(
-            flat_module, batch_source, self._run_backward, self._l2, objective_weight, config.seed
+    ) -> Learner:
+        """Return a learner with its own module."""
+        replica = self._create_replica(self._create_flat_module(), config)
+        return ModuleLearner(
+            replica, batch_source, self._run_backward, self._l2, objective_weight, config
         )
-
-    def create_optimizer(self, config: TrainingConfig) -> RootOptimizer:
-        # A root optimizer reads only the module's structure.
-        flat_module = self._scoring_module
-        optimizer: RootOptimizer
-        if self._has_torch_optimizer:
-            optimizer = self._create_torch_optimizer(flat_module, config)
-        else:
-            table_names = _find_table_names(flat_module.module)
-            optimizer = create_root_optimizer(self.layout, config, table_names)
-        return BufferAveragingOptimizer(flat_module, optimizer)
 
     def compute_gradient(self, parameters: FloatVector, batch: Batch) -> tuple[float, FloatVector]:
         flat_module = self._scoring_module
@@ -148,15 +137,17 @@ class TorchTrainer:
         with _seed_global_generators(seed):
             return FlatModule(self._create_module().train())
 
-    def _create_torch_optimizer(
-        self, flat_module: FlatModule, config: TrainingConfig
-    ) -> RootOptimizer:
+    def _create_replica(self, flat_module: FlatModule, config: TrainingConfig) -> Replica:
+        if config.seed:
+            flat_module.load_vector(self.create_parameters(config.seed))
+        if not self._has_torch_optimizer:
+            return BuiltInReplica(flat_module, config)
         created = self._create_optimizer(flat_module.module, config)
         optimizers = [created] if isinstance(created, Optimizer) else created
         interval = 1 if self._create_scheduler is create_job_scheduler else config.scheduler_rounds
-        config = replace(config, rounds=-(-config.rounds // interval))
-        schedulers = [self._create_scheduler(optimizer, config) for optimizer in optimizers]
-        return TorchRootOptimizer(flat_module, optimizers, schedulers, scheduler_rounds=interval)
+        lengths = replace(config, rounds=-(-config.rounds // interval))
+        schedulers = [self._create_scheduler(optimizer, lengths) for optimizer in optimizers]
+        return Replica(flat_module, optimizers, schedulers, config.rounds, interval)
 
     def _run_backward(self, flat_module: FlatModule, batch: Batch) -> Tensor | float:
         """Set the gradients and return the loss."""
@@ -177,7 +168,7 @@ def load_module(path: Path | str, factory: str) -> nn.Module:
 
 @contextmanager
 def _seed_global_generators(seed: int) -> Iterator[None]:
-    """Co-signers refuse a leader whose initial model differs from their own."""
+    """Every worker must create the same initial model."""
     python_state, numpy_state = random.getstate(), np.random.get_state()
     try:
         with torch.random.fork_rng(devices=[]):
@@ -188,11 +179,6 @@ def _seed_global_generators(seed: int) -> Iterator[None]:
     finally:
         random.setstate(python_state)
         np.random.set_state(numpy_state)
-
-
-def _find_table_names(module: nn.Module) -> list[str]:
-    tables = {m.weight for m in module.modules() if isinstance(m, nn.Embedding | nn.EmbeddingBag)}
-    return [name for name, parameter in module.named_parameters() if parameter in tables]
 
 
 def _compute_logits(flat_module: FlatModule, batch: Batch) -> Tensor:

@@ -8,10 +8,12 @@ from typing import Literal
 
 from msgspec.structs import replace
 
+from gradmesh.protocol import Rosters
 from gradmesh.simulation.faults import DiskRollback, Fault
 from gradmesh.simulation.simulator import Simulator
-from gradmesh.verification.history.events import Write
+from gradmesh.verification.history.events import PushSent, Write
 
+# "proposal" is the entry that completes the model, and "final" the one that ends the job.
 Trigger = Literal["start", "round", "handover", "new_term", "last_round", "proposal", "final"]
 Role = Literal[
     "leader",
@@ -59,6 +61,7 @@ class FaultInjector:
         self._has_rollback = any(isinstance(f.fault, DiskRollback) for f in self._waiting)
         self._rng = random.Random(simulator.scenario.seed)
         self._term = self._position = 0
+        self._parents: dict[int, int] = {}
         self.injections: list[tuple[float, Fault]] = []
         self.transient_count = 0
         self.save_backups()
@@ -68,20 +71,22 @@ class FaultInjector:
         for index in self._simulator.workers if self._has_rollback else ():
             self._simulator.save_backup(DiskRollback().backup, index)
 
+    def handle_push(self, index: int, event: PushSent) -> None:
+        self._parents[index] = event.peer
+
     def handle_write(self, write: Write) -> None:
-        triggers: dict[Trigger, bool] = {
-            "new_term": write.term > self._term,
-            "final": write.final is not None,
-        }
-        self._term = max(self._term, write.term)
-        if write.version:
-            header = write.version.header
-            self._position = header.progress.position
+        term = write.state.term if write.state else 0
+        triggers: dict[Trigger, bool] = {"new_term": term > self._term}
+        self._term = max(self._term, term)
+        for header in (entry.header for entry in write.entries[-1:]):
+            rounds = self._simulator.scenario.settings.rounds
+            self._position = header.plan.position + bool(header.round_sum)
             triggers |= {
                 "round": True,
                 "handover": header.next_term is not None,
-                "last_round": self._position >= self._simulator.scenario.settings.rounds - 1,
-                "proposal": header.is_proposal,
+                "last_round": self._position >= rounds - 1,
+                "proposal": self._position >= rounds,
+                "final": header.result is not None,
             }
         self._schedule_faults(triggers)
 
@@ -109,23 +114,20 @@ class FaultInjector:
         self._simulator.remove_fault(fault)
 
     def _select_workers(self, role: Role) -> list[int]:
-        """Any one worker stands in for a role that nobody has."""
-        indexes = list(workers := self._simulator.workers)
-        cores = (worker.core for worker in workers.values() if worker.core)
-        controls = [core.control for core in cores if core.index in core.membership.members]
-        if not controls:
-            return [self._rng.choice(indexes)]
-        election = max((control.election for control in controls), key=lambda e: e.term)
-        leader, members = election.leader, election.roster.members
-        routes = [c.router.pull if role == "relay" else c.router.push for c in controls]
-        parents = sorted({route.parent.peer for route in routes if route.parent} - {leader})
+        """An aggregator is a relay too. Any one worker stands in for a role that nobody has."""
+        simulator, settings = self._simulator, self._simulator.scenario.settings
+        indexes, term = list(simulator.workers), max(1, self._term)
+        rosters = Rosters(
+            simulator.membership, settings.seed, is_defended=settings.influence.enabled
+        )
+        roster = rosters.get_roster(term)
+        leader, members = roster.get_leader(term), roster.members
+        parents = sorted(set(self._parents.values()) - {leader})
         return {
             "leader": [leader],
-            "next_leader": [election.roster.get_leader(election.term + 1)],
-            "cosigners": self._sample_subset(election.roster.list_cosigners(election.term)),
-            "next_cosigners": self._sample_subset(
-                election.roster.list_cosigners(election.term + 1)
-            ),
+            "next_leader": [roster.get_leader(term + 1)],
+            "cosigners": self._sample_subset(roster.list_cosigners(term)),
+            "next_cosigners": self._sample_subset(roster.list_cosigners(term + 1)),
             "leader_site": [i for i in members if members[i].site == members[leader].site],
             "followers": [index for index in indexes if index != leader],
             "half": self._rng.sample(indexes, (len(indexes) + 1) // 2),

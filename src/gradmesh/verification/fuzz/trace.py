@@ -3,6 +3,7 @@
 from collections.abc import Iterator
 
 from gradmesh.verification.fuzz.trial import Trial
+from gradmesh.verification.history.formats import decode_indexes
 
 
 def describe_trial(trial: Trial) -> Iterator[str]:
@@ -16,12 +17,16 @@ def describe_trial(trial: Trial) -> Iterator[str]:
     yield from map(str, (scenario.faults.messages, *scenario.faults.faults, *scenario.amendments))
     yield from map(str, trial.case.triggered_faults)
     events = [(time, str(fault)) for time, fault in trial.injector.injections]
-    for time, leader, header, unavailable in trial.versions:
-        kind = "proposal" if header.is_proposal else "version"
+    for time, leader, header, unavailable in trial.entries:
+        contributors = decode_indexes(header.round_sum.contributors if header.round_sum else b"")
+        kind = "sum" if header.round_sum else "result" if header.result else "no-op"
         text = (
-            f"{kind} {header.number} of term {header.term} at position {header.progress.position}"
+            f"worker {leader} logs {kind} {header.parent[1] + 1} of term {header.term} at position "
+            f"{header.plan.position}; unavailable: {sorted(unavailable)}"
         )
-        events.append((time, f"worker {leader} signs {text}; unavailable: {sorted(unavailable)}"))
+        if omitted := simulator.workers.keys() - contributors - trial.case.empty_workers:
+            text += f"; omitted: {sorted(omitted)}" * bool(contributors)
+        events.append((time, text))
     for index, worker in simulator.workers.items():
         events += [(time, f"worker {index} logs: {log.message}") for time, log in worker.events]
     yield from (f"{time:8.3f} s: {text}" for time, text in sorted(events))

@@ -6,13 +6,17 @@ from pathlib import Path
 import msgspec
 
 from gradmesh.verification.history.conservation import check_conservation
+from gradmesh.verification.history.entries import (
+    check_entries,
+    check_published_rounds,
+    check_result,
+)
 from gradmesh.verification.history.events import Event
 from gradmesh.verification.history.evidence import Evidence
 from gradmesh.verification.history.files import read_histories
-from gradmesh.verification.history.formats import VersionId
+from gradmesh.verification.history.formats import EntryId
 from gradmesh.verification.history.recorder import History
 from gradmesh.verification.history.report import HistoryReport
-from gradmesh.verification.history.versions import check_result, check_versions
 from gradmesh.verification.history.worker import WorkerChecker
 
 _decode_event = msgspec.msgpack.Decoder(Event).decode
@@ -23,7 +27,7 @@ def check_history(
     *,
     damaged_disks: Iterable[int] = (),
     attackers: Iterable[int] = (),
-    unsafe_versions: Iterable[VersionId] = (),
+    unsafe_entries: Iterable[EntryId] = (),
     expect_final: bool = False,
 ) -> HistoryReport:
     """Check every start of every worker, from empty disks on.
@@ -33,8 +37,8 @@ def check_history(
             to another machine, its earlier directory must come first.
         damaged_disks: The workers whose disk the test erased, corrupted or rolled back.
         attackers: The workers that may lie. What they sent counts only as the input of others.
-        unsafe_versions: Those that were signed without an intact disk from every quorum. Only a
-            fork at one of them may discard committed versions, or end the job a second time. Only
+        unsafe_entries: Those that were signed without an intact disk from every quorum. Only a
+            fork at one of them may discard committed entries, or end the job a second time. Only
             after one may a worker with a damaged disk publish a lower round than before.
         expect_final: Whether the job ran to its end.
     """
@@ -42,7 +46,7 @@ def check_history(
         history.events if isinstance(history, History) else read_histories(history, _decode_event)
     )
     evidence, report, damaged = (
-        Evidence(frozenset(attackers), frozenset(unsafe_versions)),
+        Evidence(frozenset(attackers), frozenset(unsafe_entries)),
         HistoryReport(),
         frozenset(damaged_disks),
     )
@@ -51,6 +55,7 @@ def check_history(
         checker = WorkerChecker(index, evidence, report, is_damaged=index in damaged)
         checker.check_events(events[index])
     check_conservation(evidence, report)
-    check_versions(evidence, damaged, report)
+    check_entries(evidence, damaged, report)
+    check_published_rounds(evidence, report)
     check_result(evidence, report, expect_final=expect_final)
     return report

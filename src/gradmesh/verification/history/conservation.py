@@ -6,99 +6,98 @@ node says that it kept by rounding. The values must match within the resolution 
 encoding, so a node cannot hide a worker in that.
 """
 
-from itertools import chain, pairwise
+import math
+from collections.abc import Sequence
+from itertools import chain, pairwise, product
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 
-from gradmesh.verification.history.events import PushSent
+from gradmesh.verification.history.events import EntrySummary, SumSummary, Votes
 from gradmesh.verification.history.evidence import Evidence
-from gradmesh.verification.history.fingerprints import MODULUS, Fingerprint, fingerprint_sketch
-from gradmesh.verification.history.formats import CLIP_DENOMINATOR, Clip, Entry, RootInput
-from gradmesh.verification.history.report import HistoryReport
+from gradmesh.verification.history.fingerprints import MODULUS, Fingerprint
+from gradmesh.verification.history.formats import CLIP_DENOMINATOR, Clip, RoundSum, decode_indexes
+from gradmesh.verification.history.report import Finding, HistoryReport
 
 _RELATIVE_TOLERANCE = 1e-6
 
 
 class _Summand(NamedTuple):
-    push: PushSent
+    push: SumSummary
     numerator: int
 
 
 def check_conservation(evidence: Evidence, report: HistoryReport) -> None:
-    for push in chain.from_iterable(variants.values() for variants in evidence.pushes.values()):
-        if summands := _check_sum(push, push.vector.checksum, evidence, report):
-            _check_values(push.vector, push.entries, summands, report)
-    for version_id, root_input in evidence.root_inputs.items():
-        report.counts["root inputs"] += 1
-        report.counts["clips"] += len(root_input.clips)
-        name, checksum = _describe_sum(root_input.entries), root_input.sketch.checksum
-        summands = _check_sum(root_input, checksum, evidence, report)
-        is_exact = summands and all(numerator == CLIP_DENOMINATOR for _, numerator in summands)
-        if is_exact and (sum(push.vector.checksum for push, _ in summands) - checksum) % MODULUS:
-            report.add_finding("conservation", f"{name} is not exact at the root")
-        elif summands:
-            _check_values(
-                fingerprint_sketch(root_input.sketch), root_input.entries, summands, report
-            )
-        published = {
-            form.clip_factors for form in evidence.versions[version_id] if form.step_digest
-        }
-        if not all(_has_factors(root_input, factors) for factors in published):
-            report.add_finding("clip_factors", f"{name} has other factors than its version states")
+    for push in chain.from_iterable(evidence.pushes.values()):
+        if finding := _check_sum(push, evidence):
+            name = f"the sum of worker {push.votes[0][0]} at entry {push.head[:2]}"
+            report.add_finding(finding.rule, f"{name} {finding.message}")
+    for entry in evidence.entries.values():
+        if round_sum := entry.header.round_sum:
+            report.counts["sums"] += 1
+            report.counts["clipped totals"] += len(round_sum.clip_factors)
+            if finding := _check_entry(entry, round_sum, evidence):
+                name = f"the sum in entry {entry.id[:2]}"
+                report.add_finding(finding.rule, f"{name} {finding.message}")
 
 
-def split_entries(entries: tuple[Entry, ...]) -> list[tuple[Entry, ...]]:
-    """Return the entries of each child's push. `entries` lists a tree in preorder."""
-    starts = [i for i in range(1, len(entries)) if i == 1 or entries[i].parent == entries[0].index]
-    return [entries[start:stop] for start, stop in pairwise([*starts, len(entries)])]
+def split_votes(votes: Votes) -> list[Votes]:
+    """Return the votes of each child's push."""
+    starts = [i for i in range(1, len(votes)) if i == 1 or votes[i][1].parent == votes[0][0]]
+    return [votes[start:stop] for start, stop in pairwise([*starts, len(votes)])]
 
 
-def _check_sum(
-    summed: PushSent | RootInput, checksum: int, evidence: Evidence, report: HistoryReport
-) -> list[_Summand]:
-    """Return the inputs of a sum whose vector has `checksum`, or none after a finding."""
-    entries, own = summed.entries, summed.entries[0]
-    own_vector = evidence.totals.get((own.index, own.total)) if own.total else Fingerprint()
-    children = split_entries(entries)
-    if own.index in evidence.attackers or evidence.ambiguous_pushes & {entries, *children}:
-        return []
-    pushes = _find_child_pushes(children, summed.clips, evidence)
-    if len({entry.index for entry in entries}) < len(entries):
-        rule, problem = "exactly_once", "lists a worker twice"
-    elif own_vector is None or len(pushes) < len(children):
-        rule, problem = "authenticity", "lists a total that was not logged and sent"
-    elif not (
-        summands := _match_clips([PushSent(0, (own,), own_vector, 0), *pushes], summed.clips)
-    ):
-        rule, problem = "clip_factors", "has other clips than those of its inputs and its own"
-    else:
-        expected = sum(n * (push.vector.checksum + push.rounding_checksum) for push, n in summands)
-        if not (CLIP_DENOMINATOR * (checksum + summed.rounding_checksum) - expected) % MODULUS:
-            return summands
-        rule, problem = "conservation", "differs from the totals that it lists"
-    report.add_finding(rule, f"{_describe_sum(entries)} {problem}")
-    return []
+def _check_entry(entry: EntrySummary, round_sum: RoundSum, evidence: Evidence) -> Finding | None:
+    summed = evidence.round_inputs.get(round_sum.input_digest)
+    if summed is None or summed.vector.checksum != entry.vector.checksum:
+        return Finding("conservation", "is not one whose input the leader has logged")
+    if finding := _check_sum(replace(summed, vector=entry.vector), evidence):
+        return finding
+    weights = {i: vote.total.weight for i, vote in summed.votes if vote.total and vote.total.weight}
+    is_weight_equal = math.isclose(round_sum.weight, sum(weights.values()))
+    if not is_weight_equal or decode_indexes(round_sum.contributors) != weights.keys():
+        return Finding("conservation", "has other contributors or weights than its header states")
+    factors = dict.fromkeys(dict(summed.votes), 1.0)
+    for clip in summed.clips:
+        for index, _ in summed.votes[clip.start : clip.stop]:
+            factors[index] *= clip.numerator / CLIP_DENOMINATOR
+    if not all(math.isclose(factors[i], round_sum.clip_factors.get(i, 1)) for i in weights):
+        return Finding("clip_factors", "has other factors than its header states")
+    return None
 
 
-def _find_child_pushes(
-    children: list[tuple[Entry, ...]], clips: tuple[Clip, ...], evidence: Evidence
-) -> list[PushSent]:
-    """Of a child's pushes with the same entries, select the one whose clips are in `clips`."""
-    pushes, start = [], 1
-    for child in children:
-        inner_clips = tuple(
-            Clip(clip.start - start, clip.stop - start, clip.numerator)
-            for clip in clips
-            if start <= clip.start < start + len(child) and clip.stop - clip.start < len(child)
-        )
-        if variants := evidence.pushes.get(child):
-            pushes.append(variants.get(inner_clips) or next(iter(variants.values())))
-        start += len(child)
-    return pushes
+def _check_sum(summed: SumSummary, evidence: Evidence) -> Finding | None:
+    """A child may have sent several pushes with the same votes. Any of them can be the input."""
+    votes, (index, own) = summed.votes, summed.votes[0]
+    own_vector = evidence.totals.get((index, own.total)) if own.total else Fingerprint()
+    children = split_votes(votes)
+    if index in evidence.attackers or evidence.ambiguous_pushes & {votes, *children}:
+        return None
+    if len(dict(votes)) < len(votes):
+        # Without a vector, it only reports that a worker has pushed to two parents.
+        is_sum = summed.vector.block_count > 0
+        return Finding("exactly_once", "lists a worker twice") if is_sum else None
+    if own_vector is None or not all(child in evidence.pushes for child in children):
+        return Finding("authenticity", "lists a vote that was not logged and sent")
+    own_push, finding = SumSummary(summed.head, votes[:1], own_vector), None
+    for pushes in product(*(evidence.pushes[child] for child in children)):
+        if not (finding := _compare_inputs(summed, [own_push, *pushes])):
+            break
+    return finding
 
 
-def _match_clips(pushes: list[PushSent], clips: tuple[Clip, ...]) -> list[_Summand]:
+def _compare_inputs(summed: SumSummary, pushes: Sequence[SumSummary]) -> Finding | None:
+    if not (summands := _match_clips(pushes, summed.clips)):
+        return Finding("clip_factors", "has other clips than those of its inputs and its own")
+    expected = sum(n * (push.vector.checksum + push.rounding_checksum) for push, n in summands)
+    checksum = summed.vector.checksum + summed.rounding_checksum
+    if (CLIP_DENOMINATOR * checksum - expected) % MODULUS:
+        return Finding("conservation", "differs from the totals that it lists")
+    return _compare_values(summed.vector, summands)
+
+
+def _match_clips(pushes: Sequence[SumSummary], clips: tuple[Clip, ...]) -> list[_Summand]:
     """Return none unless `clips` has those of each push, each followed by at most one for it."""
     remaining, summands, start = list(reversed(clips)), [], 0
     for push in pushes:
@@ -106,7 +105,7 @@ def _match_clips(pushes: list[PushSent], clips: tuple[Clip, ...]) -> list[_Summa
             moved = Clip(start + clip.start, start + clip.stop, clip.numerator)
             if not remaining or remaining.pop() != moved:
                 return []
-        stop, numerator = start + len(push.entries), CLIP_DENOMINATOR
+        stop, numerator = start + len(push.votes), CLIP_DENOMINATOR
         if remaining and (remaining[-1].start, remaining[-1].stop) == (start, stop):
             numerator = remaining.pop().numerator
         summands.append(_Summand(push, numerator))
@@ -114,34 +113,15 @@ def _match_clips(pushes: list[PushSent], clips: tuple[Clip, ...]) -> list[_Summa
     return [] if remaining else summands
 
 
-def _check_values(
-    vector: Fingerprint, entries: tuple[Entry, ...], summands: list[_Summand], report: HistoryReport
-) -> None:
+def _compare_values(vector: Fingerprint, summands: list[_Summand]) -> Finding | None:
     if [(summand.vector, n) for summand, n in summands] == [(vector, CLIP_DENOMINATOR)]:
-        return
+        return None
     scaled = [n * np.frombuffer(summand.vector.block_sum) for summand, n in summands]
     expected = np.sum(scaled, axis=0) / CLIP_DENOMINATOR
-    differences = np.frombuffer(vector.block_sum) - expected
-    # A leader's sketch of large gradients wraps around.
-    error = np.abs(differences - np.round(differences / MODULUS) * MODULUS).max()
+    error = np.abs(np.frombuffer(vector.block_sum) - expected).max()
     # Clipping rounds each value of a summand by less than 1.
     clip_errors = (summand.vector.block_count for summand, n in summands if n < CLIP_DENOMINATOR)
     resolution = vector.resolution + sum(clip_errors)
     if error > resolution + _RELATIVE_TOLERANCE * np.abs(expected).max():
-        message = f"is off by {error:g} at a resolution of {resolution:g}"
-        report.add_finding("conservation", f"{_describe_sum(entries)} {message}")
-
-
-def _has_factors(root_input: RootInput, encoded_factors: bytes) -> bool:
-    if not encoded_factors:
-        return not root_input.clips
-    factors = np.frombuffer(encoded_factors, "<f4")
-    expected = np.ones(len(factors))
-    for clip in root_input.clips:
-        for entry in root_input.entries[clip.start : clip.stop]:
-            expected[entry.index] *= clip.numerator / CLIP_DENOMINATOR
-    return np.allclose(factors, expected, rtol=_RELATIVE_TOLERANCE)
-
-
-def _describe_sum(entries: tuple[Entry, ...]) -> str:
-    return f"the sum of worker {entries[0].index} at version {entries[0].version}"
+        return Finding("conservation", f"is off by {error:g} at a resolution of {resolution:g}")
+    return None

@@ -1,43 +1,59 @@
-"""The contents of a history. Vectors appear only as fingerprints and digests."""
+"""The contents of a history. Vectors appear only as fingerprints."""
 
 from gradmesh.verification.history.fingerprints import Fingerprint
 from gradmesh.verification.history.formats import (
+    CheckpointId,
     Clip,
-    Entry,
+    EntryId,
     Fields,
-    FinalCertificate,
     Header,
-    RootInput,
     Total,
-    VersionId,
+    Vote,
 )
 
+# Each with its worker's index. They list a tree in preorder.
+Votes = tuple[tuple[int, Vote], ...]
 
-class VersionSummary(Fields, frozen=True):
-    """`model_digest` is set for a snapshot, and `step_digest` for a delta with a step."""
 
+class EntrySummary(Fields, frozen=True):
+    id: EntryId
     header: Header
-    model_digest: bytes | None
-    step_digest: bytes | None
-    clip_factors: bytes = b""
+    vector: Fingerprint
+
+
+class SumSummary(Fields, frozen=True):
+    """A push, or the input of a leader, of whose `vector` only the checksum is known."""
+
+    head: EntryId
+    votes: Votes
+    vector: Fingerprint
+    rounding_checksum: int = 0
+    clips: tuple[Clip, ...] = ()
+
+
+class StateSummary(Fields, frozen=True):
+    term: int = 0
+    min_round: int = 0
+    base: CheckpointId | None = None
 
 
 class Write(Fields, frozen=True, tag=0):
-    """A record is about to be written. `digest` identifies it and all since the last checkpoint."""
+    """A record is about to be written. `digest` identifies its location and its content."""
 
     digest: bytes
-    term: int
-    round: int
+    state: StateSummary | None = None
     totals: tuple[tuple[Total, Fingerprint], ...] = ()
-    version: VersionSummary | None = None
-    root_input: RootInput | None = None
-    final: FinalCertificate | None = None
+    entries: tuple[EntrySummary, ...] = ()
+    round_input: SumSummary | None = None
+    input_digest: bytes = b""
+    is_reset: bool = False
 
 
 class Start(Fields, frozen=True, tag=1):
-    """A process has recovered `records` from its log."""
+    """A process has found these on its disk."""
 
     records: tuple[Write, ...]
+    checkpoint_digests: tuple[bytes, ...] = ()
 
 
 class Sync(Fields, frozen=True, tag=2):
@@ -46,18 +62,15 @@ class Sync(Fields, frozen=True, tag=2):
 
 class PushSent(Fields, frozen=True, tag=3):
     peer: int
-    entries: tuple[Entry, ...]
-    vector: Fingerprint
-    rounding_checksum: int
-    clips: tuple[Clip, ...] = ()
+    push: SumSummary
 
 
-class VersionSent(Fields, frozen=True, tag=4):
-    version: VersionSummary
+class EntrySent(Fields, frozen=True, tag=4):
+    entry: EntrySummary
 
 
-class VersionReceived(Fields, frozen=True, tag=5):
-    version_id: VersionId
+class EntryReceived(Fields, frozen=True, tag=5):
+    entry_id: EntryId
 
 
 class RoundPublished(Fields, frozen=True, tag=6):
@@ -68,13 +81,18 @@ class CompletionSent(Fields, frozen=True, tag=7):
     """The worker has told a peer that it has saved the final model."""
 
 
+class CheckpointSynced(Fields, frozen=True, tag=8):
+    digest: bytes
+
+
 Event = (
     Start
     | Write
     | Sync
     | PushSent
-    | VersionSent
-    | VersionReceived
+    | EntrySent
+    | EntryReceived
     | RoundPublished
     | CompletionSent
+    | CheckpointSynced
 )

@@ -3,16 +3,9 @@
 from collections import defaultdict
 from dataclasses import dataclass, field
 
-from gradmesh.verification.history.events import PushSent, VersionSummary
+from gradmesh.verification.history.events import EntrySummary, SumSummary, Votes
 from gradmesh.verification.history.fingerprints import Fingerprint
-from gradmesh.verification.history.formats import (
-    Clip,
-    Entry,
-    FinalCertificate,
-    RootInput,
-    Total,
-    VersionId,
-)
+from gradmesh.verification.history.formats import EntryId, Total
 
 
 @dataclass(slots=True)
@@ -20,22 +13,32 @@ class Evidence:
     """Log contents appear here only once they were durable.
 
     Attributes:
-        ambiguous_pushes: The entries for which an attacker has caused several sums.
+        ambiguous_pushes: The votes for which an attacker has caused several sums.
         totals: The logged vectors, by worker index and description.
-        pushes: The sent pushes, by their entries and clips. A newer version can change the clips.
-        versions: Every form in which a version was logged or sent.
-        authors: The worker that logged a version without having received it.
-        root_inputs: What the author logged as the input of a version's step.
-        unsynced_versions: The workers whose entry named a version that they had not synced.
+        pushes: The sent pushes, by their votes. Another head can change the clips and the rounding.
+        entries: Those that were logged or sent.
+        authors: The worker that logged an entry without having received it.
+        round_inputs: What leaders logged as the inputs of their sums, by digest.
+        voters: The workers that have sent a vote, by its term and its head.
+        published_rounds: The highest round that a worker published, by its index and synced head.
+        finals: The workers that have synced each entry that ends the job.
     """
 
     attackers: frozenset[int] = frozenset()
-    unsafe_versions: frozenset[VersionId] = frozenset()
-    ambiguous_pushes: set[tuple[Entry, ...]] = field(default_factory=set)
+    unsafe_entries: frozenset[EntryId] = frozenset()
+    ambiguous_pushes: set[Votes] = field(default_factory=set)
     totals: dict[tuple[int, Total], Fingerprint] = field(default_factory=dict)
-    pushes: dict[tuple[Entry, ...], dict[tuple[Clip, ...], PushSent]] = field(default_factory=dict)
-    versions: dict[VersionId, set[VersionSummary]] = field(default_factory=lambda: defaultdict(set))
-    authors: dict[VersionId, int] = field(default_factory=dict)
-    root_inputs: dict[VersionId, RootInput] = field(default_factory=dict)
-    unsynced_versions: dict[VersionId, set[int]] = field(default_factory=lambda: defaultdict(set))
-    finals: dict[FinalCertificate, set[int]] = field(default_factory=lambda: defaultdict(set))
+    pushes: dict[Votes, list[SumSummary]] = field(default_factory=dict)
+    entries: dict[EntryId, EntrySummary] = field(default_factory=dict)
+    authors: dict[EntryId, int] = field(default_factory=dict)
+    round_inputs: dict[bytes, SumSummary] = field(default_factory=dict)
+    voters: dict[tuple[int, EntryId], set[int]] = field(default_factory=lambda: defaultdict(set))
+    published_rounds: dict[tuple[int, EntryId], int] = field(default_factory=dict)
+    finals: dict[EntryId, set[int]] = field(default_factory=lambda: defaultdict(set))
+
+    def list_lineage(self, entry_id: EntryId) -> list[EntryId]:
+        """Return the ancestors, oldest first, and `entry_id`. The first is in no history."""
+        lineage = [entry_id]
+        while entry := self.entries.get(lineage[-1]):
+            lineage.append(entry.header.parent)
+        return lineage[::-1]

@@ -17,7 +17,7 @@ from gradmesh.errors import InputError
 
 EventType = TypeVar("EventType")
 
-_FORMAT_HEADER = b"gradmesh history 2\n"
+_FORMAT_HEADER = b"gradmesh history 3\n"
 _LENGTH = struct.Struct("<I")
 
 

@@ -6,10 +6,11 @@ import numpy as np
 from numpy.typing import NDArray
 
 from gradmesh.arrays import Buffer
-from gradmesh.verification.history.formats import Fields, Sketch
+from gradmesh.verification.history.formats import Fields, Vector
 
 MODULUS = 2**64
 _BLOCK_SIZE = 64
+_FRACTION_BITS = 36
 
 
 class Fingerprint(Fields, frozen=True):
@@ -18,7 +19,7 @@ class Fingerprint(Fields, frozen=True):
     Attributes:
         checksum: A second implementation of the checksum in a leader's log. It is linear modulo
             `MODULUS`.
-        block_sum: The sum of the vector's blocks, with the signs of a leader's sketch, as float64.
+        block_sum: The sum of the vector's blocks, each with a fixed random sign, as float64.
         resolution: The sum of the blocks' units, which bounds the rounding error of `block_sum`.
     """
 
@@ -39,23 +40,24 @@ def split_share(share: Buffer) -> tuple[NDArray[np.int64], NDArray[np.int64]]:
     return mantissas.astype(np.int64).reshape(-1, _BLOCK_SIZE), 1 << exponents.astype(np.int64)
 
 
-def fingerprint_share(share: Buffer | None, shift: int = 0) -> Fingerprint:
-    """Summarize `share` multiplied by `2**shift`."""
-    if share is None:
+def decode_values(vector: Vector, count: int) -> NDArray[np.float64]:
+    mantissas, units = split_share(vector.share)
+    values: NDArray[np.float64] = (
+        mantissas * units[:, None] * 2.0 ** (vector.shift - _FRACTION_BITS)
+    )
+    return values.ravel()[:count]
+
+
+def fingerprint_vector(vector: Vector | None) -> Fingerprint:
+    if vector is None:
         return Fingerprint()
-    mantissas, units = split_share(share)
-    units <<= shift
+    mantissas, units = split_share(vector.share)
+    scales = units * 2.0**vector.shift
+    units <<= vector.shift
     block_checksums = mantissas.dot(generate_odd_numbers(2, _BLOCK_SIZE)) * units
     checksum = int(block_checksums.dot(generate_odd_numbers(1, len(units)))) % MODULUS
-    scales = units.astype(np.float64)
     block_sum = (scales * _generate_signs(3, len(units))).dot(mantissas)
     return Fingerprint(checksum, block_sum.tobytes(), float(scales.sum()), len(units))
-
-
-def fingerprint_sketch(sketch: Sketch) -> Fingerprint:
-    """Summarize a root's sum, which is not encoded and so has no `resolution`."""
-    block_sum = np.frombuffer(sketch.data, "<i8", _BLOCK_SIZE) * _generate_signs(4, _BLOCK_SIZE)
-    return Fingerprint(sketch.checksum, block_sum.tobytes())
 
 
 def _generate_signs(state: int, count: int) -> NDArray[np.float64]:

@@ -1,14 +1,22 @@
-"""The checker's own description of wire messages and log records.
+"""The checker's own description of packets and log records.
 
-It lists the fields up to the last one that the checker reads. Later ones are ignored.
+An array lists the fields up to the last one that the checker reads. Other fields are ignored.
 """
 
+from collections.abc import Iterator
+
+from blake3 import blake3
 from msgspec import Raw, Struct
 from msgspec.msgpack import Decoder
 
-# The term, the number, and a tag from the signature.
-VersionId = tuple[int, int, int]
+from gradmesh.arrays import Buffer
+
+# The term, the index, and the digest of the header.
+EntryId = tuple[int, int, bytes]
+# The entry, the digest and the size.
+CheckpointId = tuple[EntryId, bytes, int]
 CLIP_DENOMINATOR = 65537
+TERMS_PER_VERSION = 2**32
 
 
 class Fields(Struct, frozen=True, array_like=True, gc=False):
@@ -16,28 +24,33 @@ class Fields(Struct, frozen=True, array_like=True, gc=False):
 
 
 class Total(Fields, frozen=True):
-    version_number: int
+    model_number: int
     step_index: int
     next_step_index: int
     weight: float
     checksum: int
 
 
-class EncodedTotal(Fields, frozen=True):
-    total: Total
-    share: memoryview | None
-    unused_blocks: bytes = b""
+class Vector(Fields, frozen=True):
+    share: memoryview
     shift: int = 0
 
 
-class Entry(Fields, frozen=True):
+class Contribution(Fields, frozen=True):
+    total: Total
+    vector: Vector | None
+
+
+class Envelope(Fields, frozen=True):
     index: int
+    content: bytes
+
+
+class Vote(Fields, frozen=True):
     term: int
-    version: VersionId
-    round: int
-    nonce: int
-    total: Total | None
+    head: EntryId
     parent: int
+    total: Total | None = None
 
 
 class Clip(Fields, frozen=True):
@@ -47,121 +60,148 @@ class Clip(Fields, frozen=True):
 
 
 class Push(Fields, frozen=True):
-    entries: tuple[Entry, ...]
-    share: memoryview | None
-    shift: int
-    rounding_checksum: int
-    clips: tuple[Clip, ...]
+    head: EntryId
+    envelopes: tuple[Envelope, ...]
+    vector: Vector | None = None
+    rounding_checksum: int = 0
+    clips: tuple[Clip, ...] = ()
 
 
 class Sketch(Fields, frozen=True):
     checksum: int
-    data: bytes
 
 
-class RootInput(Fields, frozen=True):
-    parent: VersionId
-    entries: tuple[Entry, ...]
+class RoundInput(Fields, frozen=True):
+    parent: EntryId
+    envelopes: tuple[Envelope, ...]
     sketch: Sketch
     rounding_checksum: int
     clips: tuple[Clip, ...]
 
 
-class Progress(Fields, frozen=True):
-    position: int
-    round: int
-    committed_round: int
-    repeated_rounds: int
-    skipped_rounds: int
-    regular_seconds: float
-    overtime_seconds: float
-    best_position: int
-    restored_position: int
-    failed_number: int
-    input_digest: bytes
-    recovery_rounds: int
-    idle_count: int
-    is_repeating: bool
+class PlanSummary(Fields, frozen=True):
+    """The state after a header's parent."""
+
+    round: int = 0
+    position: int = 0
+    restored_index: int | None = None
+    has_result: bool = False
+    is_final: bool = False
 
 
-class Header(Fields, frozen=True):
+class RoundSum(Struct, frozen=True):
+    contributors: bytes
+    weight: float
+    clip_factors: dict[int, float] = {}
+    input_digest: bytes = b""
+
+
+class Header(Struct, frozen=True):
     term: int
-    number: int
-    parent: VersionId
-    progress: Progress
-    max_age: int
-    compute_seconds: float
-    nonces: tuple[int, ...]
-    is_proposal: bool
-    next_term: int | None
-    optimizer_summary: bytes
-    digest: bytes
-    state_digest: bytes
-    signature: bytes
+    parent: EntryId
+    voters: bytes = b""
+    round_sum: RoundSum | None = None
+    checkpoint: CheckpointId | None = None
+    next_term: int | None = None
+    plan: PlanSummary = PlanSummary()
 
     @property
-    def id(self) -> VersionId:
-        return self.term, self.number, int.from_bytes(self.signature[:8])
+    def commits_parent(self) -> bool:
+        return self.parent[0] == self.term
+
+    @property
+    def result(self) -> CheckpointId | None:
+        """The checkpoint with which this entry ends the job."""
+        return self.checkpoint if self.plan.is_final and self.commits_parent else None
 
 
-class Delta(Fields, frozen=True):
-    validation_losses: Raw
-    keeps_parent: bool
-    restores_best: bool
-    contributions: Raw
-    discount: float
-    step: memoryview | None
-    exact_step: Raw
-    clip_factors: bytes
+class SignedHeader(Fields, frozen=True):
+    content: bytes
+
+    def decode_header(self) -> tuple[EntryId, Header]:
+        header = _decode_header(self.content)
+        return (header.term, header.parent[1] + 1, blake3(self.content).digest()), header
 
 
-class Snapshot(Fields, frozen=True):
-    model: memoryview
+class Entry(Fields, frozen=True):
+    signed: SignedHeader
+    vector: Vector | None
 
 
-class EncodedVersion(Fields, frozen=True):
-    header: Header
-    delta: Delta | None
-    snapshots: tuple[Snapshot, ...]
+class ViewChange(Fields, frozen=True):
+    term: int
+    next_term: int
 
 
-class FinalCertificate(Fields, frozen=True):
-    header: Header
+class PeerState(Fields, frozen=True, tag=0):
+    term: int
+    path: Raw = Raw()
+    subtree: bytes = b""
+    lagging: bytes = b""
+    finished: bytes = b""
+
+
+class TermCertificate(Fields, frozen=True, tag=2):
+    handover: SignedHeader | None = None
+    view_changes: tuple[Envelope, ...] = ()
+
+
+class Entries(Fields, frozen=True, tag=5):
     entries: tuple[Entry, ...]
 
 
-class LinkState(Fields, frozen=True):
-    term: int
-    inherited: Raw
-    complainers: Raw
-    has_final: bool
-    finished: bytes
+class Submission(Fields, frozen=True, tag=9):
+    push: Push
 
 
-class Message(Fields, frozen=True):
-    nonce: int
+class Packet(Fields, frozen=True):
+    incarnation: int
     sequence: int
-    acknowledged: int
-    state: LinkState
-    version_id: Raw
-    push_receipt: int = 0
-    is_probe: bool = False
-    is_answer: bool = False
-    is_overtaking: bool = False
-    push: Push | None = None
-    version: EncodedVersion | None = None
+    head: Raw
+    committed_index: int
+    messages: tuple[Raw, ...] = ()
+
+
+class HardState(Struct, frozen=True):
+    amendments: tuple[bytes, ...]
+    certificate: TermCertificate
+    base: CheckpointId | None
+    min_round: int
+
+    def compute_term(self) -> int:
+        requests = (_decode_view_change(item.content) for item in self.certificate.view_changes)
+        terms = sorted(request.next_term for request in requests) or [0]
+        if self.certificate.handover:
+            _, header = self.certificate.handover.decode_header()
+            terms = [header.next_term or header.term]
+        return max(terms[len(terms) // 2], len(self.amendments) * TERMS_PER_VERSION)
 
 
 class Record(Struct, frozen=True):
-    """An integer in `totals` refers to a total of an earlier record."""
-
-    term: int
-    round: int
-    totals: tuple[EncodedTotal | int, ...] | None = None
-    version: EncodedVersion | None = None
-    root_input: RootInput | None = None
-    final: FinalCertificate | None = None
+    hard_state: HardState | None = None
+    entries: tuple[Entry, ...] = ()
+    contributions: tuple[Contribution, ...] = ()
+    round_input: Raw = Raw()
+    is_reset: bool = False
 
 
-decode_message = Decoder(Message).decode
+_decode_header = Decoder(Header).decode
+_decode_view_change = Decoder(ViewChange).decode
+_decode_packet = Decoder(Packet).decode
+_decode_message = Decoder(PeerState | Entries | Submission).decode
+_decode_fields = Decoder(list[Raw]).decode
+# A small integer is its own encoding.
+_ENCODED_TAGS = {b"\x00", b"\x05", b"\x09"}
 decode_record = Decoder(Record).decode
+decode_round_input = Decoder(RoundInput).decode
+decode_vote = Decoder(Vote).decode
+
+
+def iterate_messages(payload: Buffer) -> Iterator[PeerState | Entries | Submission]:
+    for message in _decode_packet(payload).messages:
+        if _ENCODED_TAGS.intersection(map(bytes, _decode_fields(message)[:1])):
+            yield _decode_message(message)
+
+
+def decode_indexes(mask: bytes) -> set[int]:
+    return {index for index in range(8 * len(mask)) if mask[index // 8] >> index % 8 & 1}

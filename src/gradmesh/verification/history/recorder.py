@@ -1,75 +1,72 @@
 """Turns the callbacks of one worker process into history events."""
 
-import hashlib
 import threading
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
 from pathlib import Path
+from typing import Protocol
 
 import msgspec
+from blake3 import blake3
 
 from gradmesh.arrays import Buffer
 from gradmesh.chunks import Payload
-from gradmesh.verification.history.events import (
-    CompletionSent,
-    Event,
-    PushSent,
-    RoundPublished,
-    Start,
-    Sync,
-    VersionReceived,
-    VersionSent,
-    VersionSummary,
-    Write,
-)
+from gradmesh.verification.history import events, formats
+from gradmesh.verification.history.events import Event
 from gradmesh.verification.history.files import HistoryFile
-from gradmesh.verification.history.fingerprints import fingerprint_share
-from gradmesh.verification.history.formats import EncodedVersion, decode_message, decode_record
+from gradmesh.verification.history.fingerprints import Fingerprint, fingerprint_vector
 from gradmesh.worker.observer import Observer
 
 
+class _Store(Protocol):
+    def iterate_records(self) -> Iterable[tuple[tuple[int, int], Buffer]]: ...
+
+    def list_checkpoints(self) -> list[bytes]: ...
+
+
 class Recorder(Observer):
-    """Passes events to `emit`, one at a time, although the log has a thread of its own."""
+    """Passes events to `emit`, one at a time, although the store has threads of its own."""
 
     def __init__(self, index: int, emit: Callable[[Event], None]) -> None:
         self._index = index
         self._emit = emit
         self._lock = threading.Lock()
-        self._log_digest = b""
         self._last_events: dict[type, Event] = {}
 
-    def observe_start(self, records: Sequence[Buffer]) -> None:
-        self._add_event(Start(tuple(map(self._summarize_record, records))))
+    def observe_start(self, store: _Store) -> None:
+        records = tuple(_summarize_record(*item) for item in store.iterate_records())
+        self._add_event(events.Start(records, tuple(store.list_checkpoints())))
 
-    def observe_write(self, record: Payload, is_checkpoint: bool) -> None:
-        if is_checkpoint:
-            self._log_digest = b""
-        self._add_event(self._summarize_record(bytes(record)))
+    def observe_write(self, location: tuple[int, int], record: Payload) -> None:
+        self._add_event(_summarize_record(location, bytes(record)))
 
     def observe_sync(self) -> None:
-        self._add_event(Sync())
+        self._add_event(events.Sync())
+
+    def observe_checkpoint(self, digest: bytes, parts: Sequence[Buffer]) -> None:
+        self._add_event(events.CheckpointSynced(digest))
 
     def observe_send(self, peer: int, payload: Payload) -> None:
-        message = decode_message(bytes(payload))
-        if push := message.push:
-            vector = fingerprint_share(push.share, push.shift)
-            self._add_new_event(
-                PushSent(peer, push.entries, vector, push.rounding_checksum, push.clips)
-            )
-        if message.version:
-            self._add_new_event(VersionSent(_summarize_version(message.version)))
-        if int.from_bytes(message.state.finished) >> self._index & 1:
-            self._add_new_event(CompletionSent())
+        for message in formats.iterate_messages(bytes(payload)):
+            match message:
+                case formats.Submission(push):
+                    self._add_new_event(events.PushSent(peer, _summarize_push(push)))
+                case formats.Entries(entries):
+                    for entry in entries:
+                        self._add_new_event(events.EntrySent(_summarize_entry(entry)))
+                case formats.PeerState() if self._index in formats.decode_indexes(message.finished):
+                    self._add_new_event(events.CompletionSent())
 
     def observe_receive(self, peer: int, payload: Buffer) -> None:
-        # The worker itself reports a malformed message.
+        # The worker itself reports a malformed packet.
         with suppress(msgspec.DecodeError):
-            if version := decode_message(payload).version:
-                self._add_new_event(VersionReceived(version.header.id))
+            for message in formats.iterate_messages(payload):
+                for entry in message.entries if isinstance(message, formats.Entries) else ():
+                    self._add_new_event(events.EntryReceived(entry.signed.decode_header()[0]))
 
     def observe_status(self, round_number: int | None) -> None:
         if round_number is not None:
-            self._add_new_event(RoundPublished(round_number))
+            self._add_new_event(events.RoundPublished(round_number))
 
     def _add_event(self, event: Event) -> None:
         with self._lock:
@@ -79,20 +76,6 @@ class Recorder(Observer):
         if self._last_events.get(type(event)) != event:
             self._last_events[type(event)] = event
             self._add_event(event)
-
-    def _summarize_record(self, payload: Buffer) -> Write:
-        record = decode_record(payload)
-        self._log_digest = _compute_digest(self._log_digest + _compute_digest(payload))
-        totals = (total for total in record.totals or () if not isinstance(total, int))
-        return Write(
-            self._log_digest,
-            record.term,
-            record.round,
-            tuple((item.total, fingerprint_share(item.share, item.shift)) for item in totals),
-            _summarize_version(record.version) if record.version else None,
-            record.root_input,
-            record.final,
-        )
 
 
 class FileRecorder(Recorder):
@@ -113,15 +96,34 @@ class History:
         return Recorder(index, self.events.setdefault(index, []).append)
 
 
-def _summarize_version(version: EncodedVersion) -> VersionSummary:
-    model_digest = _compute_digest(version.snapshots[0].model) if version.snapshots else None
-    step, factors = (
-        (version.delta.step, version.delta.clip_factors) if version.delta else (b"", b"")
-    )
-    return VersionSummary(
-        version.header, model_digest, _compute_digest(step) if step else None, factors
-    )
+def decode_votes(envelopes: Iterable[formats.Envelope]) -> events.Votes:
+    return tuple((item.index, formats.decode_vote(item.content)) for item in envelopes)
 
 
-def _compute_digest(data: Buffer) -> bytes:
-    return hashlib.sha256(data).digest()[:8]
+def _summarize_push(push: formats.Push) -> events.SumSummary:
+    votes, vector = decode_votes(push.envelopes), fingerprint_vector(push.vector)
+    return events.SumSummary(push.head, votes, vector, push.rounding_checksum, push.clips)
+
+
+def _summarize_input(encoded: bytes) -> events.SumSummary:
+    item = formats.decode_round_input(encoded)
+    votes, vector = decode_votes(item.envelopes), Fingerprint(item.sketch.checksum)
+    return events.SumSummary(item.parent, votes, vector, item.rounding_checksum, item.clips)
+
+
+def _summarize_entry(entry: formats.Entry) -> events.EntrySummary:
+    return events.EntrySummary(*entry.signed.decode_header(), fingerprint_vector(entry.vector))
+
+
+def _summarize_record(location: tuple[int, int], payload: Buffer) -> events.Write:
+    record = formats.decode_record(payload)
+    state, encoded_input = record.hard_state, bytes(record.round_input)
+    return events.Write(
+        blake3(b"%d %d " % location + payload).digest(8),
+        events.StateSummary(state.compute_term(), state.min_round, state.base) if state else None,
+        tuple((item.total, fingerprint_vector(item.vector)) for item in record.contributions),
+        tuple(map(_summarize_entry, record.entries)),
+        _summarize_input(encoded_input) if encoded_input else None,
+        blake3(encoded_input).digest() if encoded_input else b"",
+        record.is_reset,
+    )

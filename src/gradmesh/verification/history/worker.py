@@ -3,25 +3,30 @@
 from collections.abc import Iterable
 
 from gradmesh.verification.history.events import (
+    CheckpointSynced,
     CompletionSent,
+    EntryReceived,
+    EntrySent,
+    EntrySummary,
     Event,
     PushSent,
     RoundPublished,
     Start,
+    StateSummary,
+    SumSummary,
     Sync,
-    VersionReceived,
-    VersionSent,
     Write,
 )
 from gradmesh.verification.history.evidence import Evidence
-from gradmesh.verification.history.formats import RootInput, Total, VersionId
+from gradmesh.verification.history.formats import EntryId, Total
 from gradmesh.verification.history.report import HistoryReport
 
-_EMPTY_LOG = Write(b"", 0, 0)
+_EMPTY_LOG = Write(b"")
+_START: EntryId = (0, 0, b"")
 
 
 class WorkerChecker:
-    """A published round may fall only after a loss of records, and after an unsafe version."""
+    """A published round may fall only after a loss of records, and after an unsafe entry."""
 
     def __init__(
         self,
@@ -38,8 +43,8 @@ class WorkerChecker:
         self._is_damaged = is_damaged
         self._has_lost_records = False
         self._published_round = 0
-        self._known_versions: set[VersionId] = set()
-        self._root_inputs: set[RootInput] = set()
+        self._known_ids: set[EntryId] = set()
+        self._checkpoint_digests: set[bytes] = set()
         self._reset_log()
 
     def check_events(self, events: Iterable[Event]) -> None:
@@ -49,101 +54,118 @@ class WorkerChecker:
                     self._written = event
                 case Sync():
                     self._add_durable_record(self._written)
-                case PushSent():
-                    self._check_push(event)
-                case VersionReceived(version_id):
-                    self._known_versions.add(version_id)
+                case PushSent(peer, push):
+                    self._check_vote(peer, push)
+                    self._add_push(push)
+                case EntryReceived(entry_id):
+                    self._known_ids.add(entry_id)
                 case RoundPublished(round_number):
                     self._check_round(round_number)
-                case VersionSent(version) if not self._is_attacker:
-                    self._evidence.versions[version_id := version.header.id].add(version)
-                    if version_id not in self._known_versions:
-                        self._add_finding("version_durability", f"sent {version_id} before a sync")
-                case Start(records):
-                    self._check_start(records)
-                case CompletionSent() if not self._has_final:
+                case EntrySent(entry) if not self._is_attacker:
+                    self._add_entry(entry)
+                    if entry.id not in self._known_ids:
+                        self._add_finding("entry_durability", f"sent {entry.id[:2]} before a sync")
+                case CheckpointSynced(digest):
+                    self._checkpoint_digests.add(digest)
+                case Start():
+                    self._check_start(event)
+                case CompletionSent() if self._result_digest not in self._checkpoint_digests:
                     self._add_finding("final_durability", "reported completion before its sync")
 
     def _reset_log(self) -> None:
         self._durable = self._written = _EMPTY_LOG
+        self._state = StateSummary()
         self._durable_totals: set[Total] = set()
-        self._durable_version: VersionId = (0, 0, 0)
-        self._has_final = False
+        self._durable_ids, self._durable_head = {_START}, _START
+        self._result_digest = b""
 
-    def _check_start(self, records: tuple[Write, ...]) -> None:
+    def _check_start(self, start: Start) -> None:
         self._report.counts["starts"] += 1
-        recovered = records[-1] if records else _EMPTY_LOG
-        if recovered.digest not in (self._durable.digest, self._written.digest):
+        digests, synced_head = (self._durable.digest, self._written.digest), self._durable_head
+        self._reset_log()
+        self._checkpoint_digests = set(start.checkpoint_digests)
+        for record in start.records:
+            self._add_durable_record(record)
+        if self._durable.digest not in digests:
             self._has_lost_records = True
             self._report.log_loss_counts[self._index] += 1
             message = (
-                f"recovered a log that ends in round {recovered.round}, and not the one that it "
-                f"synced in round {self._durable.round}"
+                f"recovered a log that ends at entry {self._durable_head[1]}, and not the one that "
+                f"it synced at entry {synced_head[1]}"
             )
             self._add_finding("recovery", message, is_exempt=self._is_damaged)
-        self._reset_log()
-        for record in records:
-            self._add_durable_record(record)
+        elif (base := self._state.base) and base[1] not in self._checkpoint_digests:
+            message = f"lacks the checkpoint at entry {base[0][1]}, where its log begins"
+            self._add_finding("recovery", message, is_exempt=self._has_lost_records)
 
     def _add_durable_record(self, record: Write) -> None:
         evidence = self._evidence
-        if record.term < self._durable.term or record.round < self._durable.round:
-            old, new = ((write.term, write.round) for write in (self._durable, record))
-            self._add_finding("log_monotonicity", f"synced term and round {new} after {old}")
         self._durable = self._written = record
+        if record.is_reset:
+            self._durable_ids, self._durable_head = {_START}, _START
+        if record.state:
+            self._set_durable_state(record.state)
         for total, vector in record.totals:
             self._durable_totals.add(total)
             evidence.totals[self._index, total] = vector
-        if record.version:
-            self._durable_version = version_id = record.version.header.id
-            evidence.versions[version_id].add(record.version)
-            if version_id not in self._known_versions:
-                self._known_versions.add(version_id)
-                evidence.authors[version_id] = self._index
-                # A checkpoint repeats the input of the worker's latest step.
-                if record.root_input and record.root_input not in self._root_inputs:
-                    self._root_inputs.add(record.root_input)
-                    evidence.root_inputs[version_id] = record.root_input
-        if record.final:
-            self._has_final = True
-            evidence.finals[record.final].add(self._index)
-            digests = {v.header.digest for v in evidence.versions.get(self._durable_version, ())}
-            if digests != {record.final.header.digest}:
-                self._add_finding("final_durability", "synced a certificate without its model")
+        if record.round_input:
+            evidence.round_inputs[record.input_digest] = record.round_input
+        for entry in record.entries:
+            self._add_entry(entry)
+            self._durable_ids.add(entry.id)
+            self._durable_head = entry.id
+            if entry.id not in self._known_ids:
+                self._known_ids.add(entry.id)
+                evidence.authors[entry.id] = self._index
+            if result := entry.header.result:
+                self._result_digest = result[1]
+                evidence.finals[entry.id].add(self._index)
 
-    def _check_push(self, push: PushSent) -> None:
-        entry, durable = push.entries[0], self._durable
+    def _set_durable_state(self, state: StateSummary) -> None:
+        if state.term < self._state.term or state.min_round < self._state.min_round:
+            old, new = ((item.term, item.min_round) for item in (self._state, state))
+            self._add_finding("log_monotonicity", f"synced term and round {new} after {old}")
+        self._state = state
+        if state.base:
+            self._durable_ids.add(state.base[0])
+            self._durable_head = max(self._durable_head, state.base[0])
+
+    def _add_entry(self, entry: EntrySummary) -> None:
+        if self._evidence.entries.setdefault(entry.id, entry).vector != entry.vector:
+            self._add_finding("entry_identity", f"has a second vector for entry {entry.id[:2]}")
+
+    def _check_vote(self, peer: int, push: SumSummary) -> None:
+        (index, vote), term = push.votes[0], self._state.term
         self._report.counts["pushes"] += 1
-        if (entry.index, entry.parent) != (self._index, push.peer):
-            message = f"sent to {push.peer} the entry of worker {entry.index} to {entry.parent}"
+        self._evidence.voters[vote.term, vote.head].add(self._index)
+        if (index, vote.parent) != (self._index, peer):
+            message = f"sent to {peer} the vote of worker {index} to {vote.parent}"
             self._add_finding("authenticity", message)
-        is_durable = entry.total is None or entry.total in self._durable_totals
-        is_vote = entry.total is not None or any(entry.version)
-        if not is_durable or (is_vote and entry.term > durable.term) or entry.round > durable.round:
-            self._add_finding("push_durability", f"pushed in round {entry.round} before its sync")
-        if entry.term < durable.term:
-            message = f"pushed in term {entry.term} after it synced term {durable.term}"
+        if vote.term > term or (vote.total and vote.total not in self._durable_totals):
+            self._add_finding("push_durability", f"pushed at entry {vote.head[1]} before its sync")
+        if vote.head not in self._durable_ids:
+            self._add_finding("entry_durability", f"voted for {vote.head[:2]} before its sync")
+        # With term 0, an aggregator forwards a sum without a vote of its own.
+        if 0 < vote.term < term:
+            message = f"voted in term {vote.term} after it synced term {term}"
             self._add_finding("term_monotonicity", message)
-        if entry.version > self._durable_version:
-            self._evidence.unsynced_versions[entry.version].add(self._index)
-        variants = self._evidence.pushes.setdefault(push.entries, {})
-        is_consistent = variants.setdefault(push.clips, push) == push
-        if self._evidence.attackers.intersection(item.index for item in push.entries):
-            if not is_consistent or len(variants) > 1:
-                self._evidence.ambiguous_pushes.add(push.entries)
-        elif not is_consistent:
-            message = f"sent two sums for the same entries and clips in round {entry.round}"
-            self._add_finding("conservation", message)
+
+    def _add_push(self, push: SumSummary) -> None:
+        variants = self._evidence.pushes.setdefault(push.votes, [])
+        if push in variants:
+            return
+        if variants and self._evidence.attackers.intersection(dict(push.votes)):
+            self._evidence.ambiguous_pushes.add(push.votes)
+        variants.append(push)
 
     def _check_round(self, round_number: int) -> None:
         self._report.counts["published rounds"] += 1
-        if round_number > self._durable.round:
-            message = f"published round {round_number}, but synced round {self._durable.round}"
-            self._add_finding("round_durability", message)
+        if round_number > self._state.min_round:
+            self._evidence.published_rounds[self._index, self._durable_head] = round_number
         if round_number < self._published_round:
             message = f"published round {round_number} after round {self._published_round}"
             is_exempt = self._has_lost_records and any(
-                unsafe <= self._durable_version for unsafe in self._evidence.unsafe_versions
+                unsafe <= self._durable_head for unsafe in self._evidence.unsafe_entries
             )
             self._add_finding("round_monotonicity", message, is_exempt=is_exempt)
         self._published_round, self._has_lost_records = round_number, False

@@ -1,0 +1,1 @@
+"""Members, terms, the replicated log, and the votes that a new entry needs."""

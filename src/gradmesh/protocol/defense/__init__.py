@@ -1,1 +1,0 @@
-"""Pure functions that bound the influence of a worker or an aggregator."""

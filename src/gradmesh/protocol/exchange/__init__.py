@@ -1,1 +1,0 @@
-"""Push-pull over the spanning trees of a term, with one class for each role."""

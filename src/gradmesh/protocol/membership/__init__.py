@@ -1,1 +1,0 @@
-"""Members, terms and the links between workers."""

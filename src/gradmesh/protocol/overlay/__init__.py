@@ -1,0 +1,1 @@
+"""Links, the spanning tree, and the transfer of entries and checkpoints."""

@@ -1,0 +1,97 @@
+"""Signed notices that spread to all workers: lost commits, and errors that a restart would repeat.
+
+One failed worker may only have a bad shard, so the others exit only if they cannot continue.
+"""
+
+from collections.abc import Iterable
+from contextlib import suppress
+from typing import cast
+
+from gradmesh.errors import DivergenceError, InputError
+from gradmesh.protocol.consensus.roster import Roster
+from gradmesh.protocol.overlay.links import Link
+from gradmesh.protocol.wire.masks import create_mask, list_indexes
+from gradmesh.protocol.wire.messages import MAX_NOTICE_LENGTH, Notice, NoticeKind, Notices
+from gradmesh.protocol.wire.signatures import (
+    Envelope,
+    Signer,
+    decode_statement,
+    sign_statement,
+    verify_envelope,
+)
+from gradmesh.protocol.wire.status import Finding
+
+
+class NoticeBoard:
+    """Holds each worker's latest finding and latest other notice. `revision` rises with each."""
+
+    def __init__(self, index: int, signer: Signer) -> None:
+        self._index = index
+        self._signer = signer
+        self._notices: dict[tuple[int, bool], tuple[Notice, Envelope]] = {}
+        self._own_kind: NoticeKind = "restarted"
+        self._envelopes: frozenset[Envelope] = frozenset()
+        self.revision = 0
+
+    def announce_finding(self, sequence: int, message: str) -> None:
+        self._add_own_notice(Notice("lost_commits", sequence, message[:MAX_NOTICE_LENGTH]))
+
+    def announce_state(self, kind: NoticeKind) -> None:
+        self._own_kind, held = kind, self._notices.get((self._index, False))
+        if held is None or held[0].kind != kind:
+            self._add_own_notice(Notice(kind, held[0].sequence + 1 if held else 0))
+
+    def receive_notices(self, envelopes: Iterable[Envelope]) -> None:
+        for envelope in envelopes:
+            # This worker may not know the signer yet, or no longer.
+            with suppress(ValueError):
+                notice = decode_statement(envelope.content, Notice)
+                held = self._notices.get(key := (envelope.index, notice.kind == "lost_commits"))
+                if held is None or notice.sequence > held[0].sequence:
+                    verify_envelope(self._signer, envelope, Notice)
+                    self._notices[key] = notice, envelope
+                    self._envelopes ^= {envelope, *(held[1:] if held else ())}
+                    self.revision += 1
+        if (own := self._notices.get((self._index, False))) and own[0].kind != self._own_kind:
+            self.announce_state(self._own_kind)
+
+    def _add_own_notice(self, notice: Notice) -> None:
+        self.receive_notices([sign_statement(self._signer, self._index, notice)])
+
+    def offer_notices(self, link: Link) -> None:
+        sent = cast(frozenset[Envelope], link.get_key("notices") or frozenset())
+        if sent is not self._envelopes and (unsent := self._envelopes - sent):
+            envelopes = tuple(sorted(unsent, key=lambda item: (item.index, item.content)))
+            link.offer_message("notices", self._envelopes, Notices(envelopes))
+
+    def find_workers(self, kind: NoticeKind) -> int:
+        return create_mask(
+            i for (i, _), (notice, _) in self._notices.items() if notice.kind == kind
+        )
+
+    def list_findings(self) -> list[Finding]:
+        return [
+            Finding(envelope.index, "lost_commits", notice.message)
+            for notice, envelope in self._notices.values()
+            if notice.kind == "lost_commits"
+        ]
+
+    def check_remaining_members(
+        self, roster: Roster, running_mask: int, required_mask: int
+    ) -> None:
+        """Raise the failed workers' error if the others cannot continue without them."""
+        failed_mask = self.find_workers("diverged") | self.find_workers("failed")
+        failed_mask &= roster.mask & ~running_mask
+        mask, indexes = roster.mask & ~failed_mask, list_indexes(failed_mask)
+        is_enough = roster.is_quorum(mask) and not failed_mask & required_mask
+        if is_enough and any(roster.can_sign(term, mask) for term in range(roster.cycle_length)):
+            return
+        if failed_mask & self.find_workers("diverged"):
+            raise DivergenceError(
+                f"training has diverged at workers {indexes}, and the others cannot continue; "
+                "lower training.learning_rate or standardize the features, and start a new job"
+            )
+        raise InputError(
+            f"the model or the optimizer has failed at workers {indexes}, and the others cannot "
+            "continue; their logs have the cause"
+        )

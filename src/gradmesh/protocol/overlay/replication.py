@@ -1,0 +1,149 @@
+"""The pull: entries go to a neighbor whose log is older, one batch for each head it reports."""
+
+import math
+from collections.abc import Callable, Collection
+from functools import partial
+
+from gradmesh.chunks import MIN_CHUNK_BYTES
+from gradmesh.errors import GradmeshError
+from gradmesh.protocol.consensus.log import LogItem, ReplicatedLog, read_entry
+from gradmesh.protocol.overlay.links import Link, LinkTable
+from gradmesh.protocol.wire.actions import ActionSink, Compute
+from gradmesh.protocol.wire.entries import CheckpointId, Entry, EntryId
+from gradmesh.protocol.wire.messages import CheckpointOffer, Entries
+from gradmesh.protocol.wire.records import Store
+
+
+def try_read_entries(store: Store, items: list[LogItem]) -> tuple[Entry, ...]:
+    """Return nothing if one cannot be read. The caller then calls `check_discarded`."""
+    try:
+        return tuple(read_entry(store, item) for item in items)
+    except LookupError:
+        return ()
+
+
+def check_discarded(log: ReplicatedLog, item: LogItem) -> None:
+    """Only a restart can repair a damaged log."""
+    if item.id != log.base and log.has_entry(item.id):
+        raise GradmeshError(
+            f"entry {item.id.index} or a later one cannot be read from the commit log; "
+            "check the disk of the state directory, then restart the worker"
+        )
+
+
+class Replicator:
+    """`get_base` returns the checkpoint at the base of `log`, and `digests` has all stored ones.
+
+    Attributes:
+        source: The neighbor from which this worker pulls beside its parent.
+    """
+
+    def __init__(
+        self,
+        log: ReplicatedLog,
+        store: Store,
+        links: LinkTable,
+        digests: Collection[bytes],
+        get_base: Callable[[], CheckpointId | None],
+        emit: ActionSink,
+    ) -> None:
+        self._log = log
+        self._store = store
+        self._links = links
+        self._digests = digests
+        self._get_base = get_base
+        self._emit = emit
+        self._reading_links: set[Link] = set()
+        self._announced_indexes: dict[Link, int] = {}
+        self._selected_times: dict[Link, float] = {}
+        self._source_head = log.head
+        self.source: Link | None = None
+
+    def select_source(self, parent: Link | None, now: float, *, is_waiting: bool) -> None:
+        """Pull from one neighbor at a time, so that no entry arrives many times.
+
+        A parent will soon have what the others have, unless they are children or the job waits.
+        """
+        links, head, previous = self._links, self._log.head, self.source
+        candidates = [link for link in links.live_links if link.head.is_newer_than(head)]
+        if parent in candidates:
+            candidates = []
+        elif parent and not is_waiting:
+            candidates = [link for link in candidates if link.state.subtree]
+        if previous and previous in candidates:
+            if head != self._source_head:
+                self._selected_times[previous], self._source_head = now, head
+            progressed_at = max(self._selected_times[previous], previous.receiving_at)
+            if now < progressed_at + links.timeout_seconds:
+                return
+        times = self._selected_times
+        self.source = min(candidates, key=lambda link: times.get(link, -math.inf), default=None)
+        if self.source:
+            times[self.source], self._source_head = now, head
+        if self.source is not previous:
+            links.mark_due(filter(None, [previous, self.source]))
+
+    def offer_entries(self, link: Link) -> None:
+        log, peer_head = self._log, link.head
+        if not log.public_head.is_newer_than(peer_head) or link in self._reading_links:
+            return
+        if log.base.is_newer_than(peer_head):
+            self._offer_checkpoint(link)
+        elif link.get_key("entries") != peer_head:
+            items = self._select_items(link)
+            self._announced_indexes[link] = items[-1].id.index
+            if all(item.entry for item in items):
+                self._send_entries(link, peer_head, try_read_entries(self._store, items))
+            else:
+                self._reading_links.add(link)
+                read = partial(try_read_entries, self._store, items)
+                finish = partial(self._finish_read, link, peer_head, items[0])
+                self._emit(Compute("files", read, finish))
+        elif self._announced_indexes.get(link) != log.public_head.index:
+            # The answer reports the peer's head, which its next push would do too late.
+            self._announced_indexes[link], link.needs_probe = log.public_head.index, True
+
+    def _select_items(self, link: Link) -> list[LogItem]:
+        log, last_index = self._log, self._log.public_head.index
+        index = link.head.index
+        if not log.has_entry(link.head):
+            index = max(log.base.index, min(link.committed_index, last_index - 1))
+        items = [log.get_item(index + 1)]
+        byte_count = items[0].byte_count
+        for item in map(log.get_item, range(index + 2, last_index + 1)):
+            if (byte_count := byte_count + item.byte_count) >= MIN_CHUNK_BYTES:
+                break
+            items.append(item)
+        return items
+
+    def _finish_read(
+        self, link: Link, peer_head: EntryId, item: LogItem, entries: tuple[Entry, ...], _: float
+    ) -> None:
+        self._reading_links.remove(link)
+        self._links.mark_due([link])
+        if not entries:
+            check_discarded(self._log, item)
+        elif self._log.has_entry(entries[-1].id):
+            self._send_entries(link, peer_head, entries)
+
+    def _send_entries(self, link: Link, peer_head: EntryId, entries: tuple[Entry, ...]) -> None:
+        chain = [entries[-1].signed]
+        while not chain[-1].id.is_newer_than(peer_head) and chain[-1].id != self._log.public_head:
+            chain.append(self._log.get_item(chain[-1].id.index + 1).signed)
+        link.offer_message("entries", peer_head, Entries(entries, tuple(chain[1:])))
+
+    def _offer_checkpoint(self, link: Link) -> None:
+        log, base = self._log, self._get_base()
+        offer = CheckpointOffer(base) if base and not base.entry.term else None
+        for index in range(log.public_head.index, log.base.index, -1):
+            item = log.get_item(index)
+            checkpoint = item.header.checkpoint
+            if (
+                checkpoint
+                and checkpoint.digest in self._digests
+                and log.has_entry(checkpoint.entry)
+            ):
+                offer = CheckpointOffer(checkpoint, item.signed)
+                break
+        if offer:
+            link.offer_message("checkpoint", (link.head, offer.checkpoint), offer)

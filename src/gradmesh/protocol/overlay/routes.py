@@ -1,0 +1,188 @@
+"""The choice of a parent, among the workers that this one can dial right now.
+
+A worker trusts the plan until a planned ancestor fails or reports that it has no path. It then
+takes any peer with a path that does not lead through itself, as in path-vector routing.
+"""
+
+import math
+from collections.abc import Iterator
+from itertools import cycle, islice
+
+from gradmesh.protocol.consensus.roster import Roster
+from gradmesh.protocol.overlay.links import Link, LinkTable
+from gradmesh.protocol.overlay.trees import TreePlan
+from gradmesh.protocol.wire.masks import decode_mask
+from gradmesh.protocol.wire.messages import Path
+
+_SEARCH_WIDTH = 3
+# After a leader's failure, outdated paths would otherwise be tried in every order.
+_MAX_REROUTES_PER_TICK = 2
+
+
+class Router:
+    """This worker's position in the tree of one term.
+
+    Attributes:
+        path: Its ancestors, which are none for the leader. None while it has no parent.
+        subtree_mask: This worker, and all that push through it, or did in their latest term.
+        lagging_mask: Those below it that are known to have no total in time.
+        suspects: The workers that it takes as its parent only if there is no other.
+        is_leading: Whether it is the root. It is False once the leader has resigned.
+    """
+
+    def __init__(
+        self, index: int, term: int, roster: Roster, present_mask: int, links: LinkTable
+    ) -> None:
+        self._index = index
+        self._term = term
+        self._roster = roster
+        self._links = links
+        self._ancestors = self._plan_ancestors(term, present_mask) if term else []
+        self._search_order: Iterator[int] | None = None
+        self._searched_peers: list[int] = []
+        absent = {peer for peer in self._ancestors if present_mask and not present_mask >> peer & 1}
+        self.suspects = absent - {roster.get_leader(term)}
+        self._lost_at = -math.inf
+        self._reroute_count = 0
+        is_cosigner = term > 0 and index in roster.list_cosigners(term)
+        self._role_peers = [roster.get_leader(term)] * is_cosigner
+        self._upcoming_peers: list[int] = []
+        self.is_leading = False
+        self.parent: Link | None = None
+        self.path: Path = None
+        self.children: dict[int, Link] = {}
+        self.subtree_mask, self.lagging_mask = 1 << index, 0
+
+    def update_routes(self, now: float) -> None:
+        if self.is_leading:
+            self.path = ()
+        else:
+            self._update_parent(now)
+        if self._is_settled:
+            self._searched_peers = []
+        elif not self._searched_peers:
+            self._search_parents()
+        self.children, self.subtree_mask, self.lagging_mask = {}, 1 << self._index, 0
+        for link in self._links.live_links:
+            if (
+                link.state.subtree
+                and link.state.term <= self._term
+                and link.peer not in (self.path or ())
+            ):
+                self.children[link.peer] = link
+                self.subtree_mask |= (mask := decode_mask(link.state.subtree))
+                self.lagging_mask |= mask & decode_mask(link.state.lagging)
+
+    def mark_parent_due(self) -> None:
+        self._links.mark_due(filter(None, [self.parent]))
+
+    def find_child(self, index: int) -> Link | None:
+        """Return the link through which worker `index` pushes."""
+        links = self.children.values()
+        return next((k for k in links if decode_mask(k.state.subtree) >> index & 1), None)
+
+    def continue_search(self) -> None:
+        """Call it once in each tick."""
+        self._reroute_count = 0
+        if self._searched_peers:
+            self._search_parents()
+
+    def suspect_parent(self) -> bool:
+        """Look for another parent, and return False if there can be no better one."""
+        if self.parent is None or self.parent.peer == self._roster.get_leader(self._term):
+            return False
+        self.suspects.add(self.parent.peer)
+        return True
+
+    def prepare_term(self, next_term: int, present_mask: int) -> None:
+        """Dial ahead. That link hides a handshake, and carries view changes if the leader fails."""
+        self._upcoming_peers = self._plan_ancestors(next_term, present_mask)[:1]
+        for peer in self._upcoming_peers:
+            self._links.request_probe(self._links.get_link(peer))
+
+    def list_kept_links(self) -> list[Link]:
+        """Return the links whose failure this worker must notice."""
+        peers = self._role_peers + self._searched_peers
+        if not self._is_settled:
+            peers += self._ancestors + self._upcoming_peers
+        peers += [peer for peer, link in self.children.items() if link.is_dialed]
+        return [*filter(None, [self.parent]), *map(self._links.get_link, peers)]
+
+    @property
+    def _is_settled(self) -> bool:
+        return self.is_leading or not (self.parent is None or self.parent.peer in self.suspects)
+
+    def _plan_ancestors(self, term: int, present_mask: int) -> list[int]:
+        if self._index not in self._roster.members:
+            ancestors = [self._roster.get_leader(term)]
+        else:
+            ancestors = TreePlan(self._roster, term, present_mask).list_ancestors(self._index)
+        return [peer for peer in ancestors if self._roster.membership.can_dial(self._index, peer)]
+
+    def _update_parent(self, now: float) -> None:
+        """A suspected parent is kept until there is another."""
+        if self.parent and self._get_path(self.parent, now) is None:
+            self.parent, self._lost_at = None, now
+        if not self._is_settled:
+            other = self._find_planned_parent(self.suspects, now) or self._find_other_parent(now)
+            self.parent = other or self.parent or self._find_planned_parent(set(), now)
+        self.path = self._get_path(self.parent, now) if self.parent else None
+
+    def _get_path(self, link: Link, now: float) -> Path:
+        links = self._links
+        if not (
+            links.is_responsive(link.peer, now) if link.is_dialed else link in links.live_links
+        ):
+            return None
+        if link.state.term != self._term:
+            return (link.peer,)
+        path = link.state.path
+        if path is None or self._index in path or len(path) >= len(self._roster.members):
+            return None
+        return (link.peer, *path)
+
+    def _find_planned_parent(self, suspects: set[int], now: float) -> Link | None:
+        """An ancestor that answers has tried those above it, so their timeouts do not add up."""
+        for peer in self._ancestors:
+            if peer not in suspects and self._links.is_responsive(peer, now):
+                link = self._links.get_link(peer)
+                return link if self._get_path(link, now) else None
+        return None
+
+    def _find_other_parent(self, now: float) -> Link | None:
+        """A path that was announced before the own one broke has probably broken with it.
+
+        A worker whose dials all fail pushes over a connection that it has accepted.
+        """
+        members, ranks = self._roster.members, {}
+        own = members.get(self._index)
+        for link in self._links.live_links:
+            is_current = link.state.term == self._term and link.heard_at > self._lost_at
+            is_better = not (self.parent and link.peer in self.suspects)
+            if (
+                is_current
+                and link.peer in members
+                and is_better
+                and (path := self._get_path(link, now))
+            ):
+                is_remote = own is None or members[link.peer].site != own.site
+                ranks[link] = (
+                    len(self.suspects.intersection(path)),
+                    not link.is_dialed,
+                    is_remote,
+                    len(path),
+                )
+        if not ranks or self._reroute_count >= _MAX_REROUTES_PER_TICK:
+            return None
+        self._reroute_count += 1
+        return min(ranks, key=ranks.__getitem__)
+
+    def _search_parents(self) -> None:
+        if self._search_order is None:
+            can_dial, index = self._roster.membership.can_dial, self._index
+            peers = [peer for peer in self._roster.members if can_dial(index, peer)]
+            # Each worker has its own order, so that together they soon try every peer.
+            self._search_order = cycle(sorted(peers, key=lambda x: hash((index, self._term, x))))
+        self._searched_peers = list(islice(self._search_order, _SEARCH_WIDTH))
+        for link in self.list_kept_links() if self._searched_peers else ():
+            self._links.request_probe(link)

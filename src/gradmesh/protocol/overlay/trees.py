@@ -1,0 +1,86 @@
+"""The planned spanning tree of a term. A child can always dial its parent.
+
+Each site is a tree whose head connects to the leader, or to the next site on the way there. So a
+site sends one sum and receives one entry in a round. The plan is only a preference: any worker
+accepts any child, so workers may disagree about who is present.
+"""
+
+import itertools
+
+from gradmesh.protocol.consensus.roster import Roster
+
+# A parent clips each child by the median of its group, which is noisy in a small group.
+FAN_OUT = 24
+
+
+class TreePlan:
+    """Workers outside `present_mask` get no children, if their site has a choice."""
+
+    def __init__(self, roster: Roster, term: int, present_mask: int) -> None:
+        self._roster = roster
+        self._term = term
+        self._present_mask = present_mask
+        self._leader = roster.get_leader(term)
+        self._next_sites = self._find_next_sites()
+
+    def list_ancestors(self, index: int) -> list[int]:
+        """Return the path from the parent of worker `index` to the leader.
+
+        It is empty if a revocation has left the worker's site without a dial path there.
+        """
+        ancestors = []
+        while index != self._leader and self._roster.members[index].site in self._next_sites:
+            index = self._find_parent(index)
+            ancestors.append(index)
+        return ancestors
+
+    def _find_parent(self, index: int) -> int:
+        roster, site = self._roster, self._roster.members[index].site
+        reaches_leader = roster.membership.can_dial(index, self._leader)
+        if reaches_leader and len(roster.members) <= FAN_OUT + 1:
+            return self._leader
+        parents, leaves = self._order_site(site)
+        rank = (parents + leaves).index(index)
+        if parents and rank and roster.membership.can_dial(index, parents[0]):
+            return parents[_find_parent_rank(rank, len(parents + leaves)) % len(parents)]
+        if reaches_leader and rank == 0:
+            return self._leader
+        next_site = self._next_sites[site]
+        parents, _ = self._order_site(next_site)
+        if reaches_leader and next_site not in roster.membership.sites[next_site].dials:
+            return self._leader
+        return parents[rank // FAN_OUT % len(parents)]
+
+    def _order_site(self, site: str) -> tuple[list[int], list[int]]:
+        """Return the workers that may have children, the head first, and the other workers."""
+        members, order = self._roster.members, self._roster.site_orders[site]
+        head = [self._leader] if members[self._leader].site == site else []
+        dialable = [i for i in order if members[i].is_dialable and i != self._leader]
+        parents = [i for i in dialable if self._present_mask >> i & 1] or dialable
+        offset = self._term % max(1, len(parents))
+        parents = head + parents[offset:] + parents[:offset]
+        return parents, sorted(set(order).difference(parents))
+
+    def _find_next_sites(self) -> dict[str, str]:
+        """Return the first site on a shortest dial path from each site to the leader."""
+        membership = self._roster.membership
+        dialable = membership.group_dialable_workers()
+        next_sites: dict[str, str] = {}
+        targets = [membership.members[self._leader].site]
+        for target in targets:
+            for site in membership.sites.values():
+                if site.name not in next_sites and target in site.dials and dialable[target]:
+                    next_sites[site.name] = target
+                    targets.append(site.name)
+        return next_sites
+
+
+def _find_parent_rank(rank: int, worker_count: int) -> int:
+    """The tree has as few levels as `FAN_OUT` allows, and groups of about equal size."""
+    level_count = next(count for count in itertools.count(1) if FAN_OUT**count >= worker_count - 1)
+    group_size: int = round((worker_count - 1) ** (1 / level_count))
+    first_rank, parent_count = 0, 1
+    for _ in range(level_count - 1):
+        if rank >= first_rank + parent_count * (1 + group_size):
+            first_rank, parent_count = first_rank + parent_count, parent_count * group_size
+    return first_rank + rank % parent_count

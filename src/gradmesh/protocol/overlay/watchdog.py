@@ -1,0 +1,110 @@
+"""When a worker leaves a parent that answers its probes, or asks to replace such a leader."""
+
+import math
+
+from gradmesh.protocol.consensus.terms import Election
+from gradmesh.protocol.overlay.routes import Router
+from gradmesh.protocol.overlay.timeouts import Timeouts
+from gradmesh.protocol.wire.entries import EntryId, Header
+from gradmesh.protocol.wire.masks import decode_mask
+from gradmesh.protocol.wire.settings import NetworkConfig
+
+# A worker waits longer than its parent does, because the omitting worker may be above both.
+_OMISSIONS_PER_LEVEL = 3
+_SPARE_ENTRY_COUNT = 32
+# A leader that names more slow workers than it may omit gets this much more time.
+_STRAGGLER_FACTOR = 3
+
+
+class Watchdog:
+    """The state of one term. Without the defence, a leader is trusted to resign by itself."""
+
+    def __init__(
+        self,
+        index: int,
+        election: Election,
+        router: Router,
+        timeouts: Timeouts,
+        network: NetworkConfig,
+        now: float,
+    ) -> None:
+        self._index = index
+        self._election = election
+        self._router = router
+        self._timeouts = timeouts
+        self._network = network
+        self._omission_count = self._entry_count = 0
+        self._has_timed_out = False
+        self._suspected_at = self._behind_at = -math.inf
+        self._behind_key: object = None
+        self._resign_at = now + network.liveness_timeout_seconds
+
+    def check_entry(self, header: Header, present_mask: int, *, has_pushed: bool) -> None:
+        """Notice a parent that drops this worker's pushes, and a leader that omits or stays."""
+        election, roster = self._election, self._election.roster
+        if not roster.is_defended or header.term != election.term:
+            return
+        if not self._entry_count:
+            # The workers have dialed, so the leader needs no further time for that.
+            self._resign_at = -math.inf
+        self._entry_count += 1
+        voter_mask = decode_mask(header.voters)
+        if voter_mask >> self._index & 1:
+            self._omission_count = max(0, self._omission_count - 1)
+        else:
+            self._omission_count += has_pushed
+        is_faulty = self._entry_count > 2 * self._network.reroute_rounds + _SPARE_ENTRY_COUNT
+        is_faulty |= (election.request_mask & ~voter_mask).bit_count() > roster.attacker_count
+        if self._omission_count >= _OMISSIONS_PER_LEVEL * max(1, len(self._router.path or ()) - 1):
+            self._omission_count = 0
+            is_faulty |= not self._router.suspect_parent()
+        if is_faulty:
+            election.request_view_change(present_mask)
+
+    def check_progress(self, pushed_at: float, present_mask: int, now: float) -> None:
+        """`pushed_at` is when this worker did its part in the current round, or infinity."""
+        parent, seconds = self._router.parent, self._timeouts.leader_seconds
+        if not (parent and self._election.roster.is_defended):
+            return
+        if parent.state.wait_reason in ("start", "restart", "recovery"):
+            seconds += self._network.start_timeout_seconds
+        elif decode_mask(parent.state.slow).bit_count() > self._election.roster.attacker_count:
+            seconds *= _STRAGGLER_FACTOR
+        if now >= max(pushed_at, self._suspected_at) + seconds:
+            self._suspected_at = now
+            self._router.suspect_parent()
+            if parent.state.wait_reason != "recovery":
+                self._record_timeout()
+            self._election.request_view_change(present_mask)
+
+    def check_parent(self, head: EntryId, present_mask: int, now: float) -> None:
+        """Notice a parent that has a newer entry than `head`, but sends it very slowly or not."""
+        parent = self._router.parent
+        if not (parent and parent.head.is_newer_than(head)):
+            return
+        if self._behind_key != (parent, head):
+            self._behind_key, self._behind_at = (parent, head), now
+        network = self._network
+        is_silent = (
+            now >= max(self._behind_at, parent.receiving_at) + network.link_timeout_seconds / 2
+        )
+        if is_silent and self._election.roster.is_defended:
+            self._router.suspect_parent()
+        seconds = network.start_timeout_seconds + self._timeouts.leader_seconds
+        # Only the agreement of several workers shows that the slow link is the leader's.
+        if self._election.roster.view_change_count > 1 and now >= self._behind_at + seconds:
+            self._record_timeout(network.start_timeout_seconds)
+            self._election.request_view_change(present_mask)
+
+    def must_resign(self, closed_at: float, now: float, *, can_certify: bool) -> bool:
+        """For the leader. `closed_at` is when its disk or its closed round began to hold it up."""
+        if can_certify:
+            self._resign_at = now + self._network.link_timeout_seconds / 2
+        if is_stalled := now >= closed_at + self._timeouts.leader_seconds:
+            self._record_timeout()
+        return is_stalled or now >= self._resign_at
+
+    def _record_timeout(self, extra_seconds: float = 0.0) -> None:
+        if not self._has_timed_out:
+            self._has_timed_out = True
+            self._timeouts.record_leader_timeout(extra_seconds)

@@ -1,0 +1,1 @@
+"""What follows from the log: cursors, debts, the schedule and the replica of the model."""

@@ -1,0 +1,160 @@
+"""Accepts entries and checkpoints from neighbors, and keeps the stored checkpoints complete."""
+
+from collections.abc import Callable, Iterable
+from functools import partial
+
+from gradmesh.protocol.consensus.certificates import Verifier
+from gradmesh.protocol.consensus.log import LogConflictError
+from gradmesh.protocol.consensus.roster import format_term
+from gradmesh.protocol.overlay.checkpoints import CheckpointFiles
+from gradmesh.protocol.overlay.links import Link
+from gradmesh.protocol.progress.job_log import JobLog
+from gradmesh.protocol.progress.job_state import JobState, decode_job_state
+from gradmesh.protocol.wire.actions import ActionSink, Compute, Log
+from gradmesh.protocol.wire.checkpoints import Checkpoint, read_checkpoint
+from gradmesh.protocol.wire.entries import CheckpointId, EntryId
+from gradmesh.protocol.wire.messages import CheckpointOffer, Entries, PrematureMessageError
+from gradmesh.protocol.wire.records import Store
+from gradmesh.protocol.wire.vectors import compute_stripe_digests
+
+# A worker whose disk is stalled holds at most this much of the log in memory, plus one entry.
+_MAX_UNWRITTEN_BYTES = 2**26
+
+StartVerifier = Callable[[Checkpoint], None]
+
+
+class Follower:
+    """It calls `handle_head` with the time whenever the log has a new head."""
+
+    def __init__(
+        self,
+        job_log: JobLog,
+        verifier: Verifier,
+        store: Store,
+        files: CheckpointFiles,
+        verify_start: StartVerifier | None,
+        emit: ActionSink,
+        handle_head: Callable[[float], None],
+    ) -> None:
+        self._job_log = job_log
+        self._log = job_log.log
+        self._verifier = verifier
+        self._store = store
+        self._files = files
+        self._verify_start = verify_start
+        self._emit = emit
+        self._handle_head = handle_head
+        self._offers: dict[int, CheckpointOffer] = {}
+        self._conflict_term: int | None = None
+        self._is_installing = False
+
+    @property
+    def is_fetching_base(self) -> bool:
+        return bool(self._offers)
+
+    def receive_entries(self, message: Entries, now: float) -> None:
+        log, chain = self._log, [*(entry.signed for entry in message.entries), *message.descendants]
+        if not chain[-1].id.is_newer_than(log.head):
+            return
+        if self._job_log.committer.pending_bytes > _MAX_UNWRITTEN_BYTES:
+            raise PrematureMessageError
+        for signed in chain:
+            if not log.has_entry(signed.id):
+                self._verifier.verify_header(signed)
+        try:
+            entries = message.entries if log.accepts_chain(chain) else ()
+        except LogConflictError:
+            self._resolve_conflict(chain[-1].id, chain[-1].header.plan.round, now)
+            return
+        for entry in entries:
+            if log.has_entry(entry.header.parent) and not log.has_entry(entry.id):
+                if compute_stripe_digests(entry.vector) != entry.header.stripe_digests:
+                    raise ValueError(f"the vector of entry {entry.id.index} is not the signed one")
+                self._job_log.append_entry(entry)
+                self._handle_head(now)
+
+    def receive_offer(self, peer: int, offer: CheckpointOffer, now: float) -> None:
+        entry = offer.checkpoint.entry
+        if not entry.is_newer_than(self._log.head):
+            return
+        if offer.proof and offer.proof.header.checkpoint == offer.checkpoint:
+            self._verifier.verify_header(offer.proof)
+        elif offer.proof or entry.term or not self._verify_start:
+            raise ValueError(f"no entry certifies the checkpoint after entry {entry.index}")
+        try:
+            self._log.check_descendant(entry)
+        except LogConflictError:
+            proof = offer.proof
+            newer, round_number = (proof.id, proof.header.plan.round) if proof else (entry, 0)
+            if not self._resolve_conflict(newer, round_number, now):
+                return
+        self._offers[peer] = offer
+
+    def list_needed_checkpoints(self) -> list[CheckpointId]:
+        """Return those to fetch and to retain, the most urgent first."""
+        job_log, committer = self._job_log, self._job_log.committer
+        needed = sorted((offer.checkpoint for offer in self._offers.values()), reverse=True)
+        for state in (job_log.state, job_log.committed_state):
+            needed += reversed(state.plan.list_certified_checkpoints())
+        return [*needed, *filter(None, [committer.hard_state.base, committer.durable_state.base])]
+
+    def poll(self, sources: Iterable[Link], now: float) -> None:
+        head, files = self._log.head, self._files
+        self._offers = {
+            peer: offer
+            for peer, offer in self._offers.items()
+            if offer.checkpoint.entry.is_newer_than(head)
+        }
+        files.fetch_checkpoints(self.list_needed_checkpoints(), sources, now)
+        for peer, offer in self._offers.items():
+            if offer.checkpoint.digest in files.digests and not self._is_installing:
+                self._is_installing = True
+                read, install = partial(self._read_state, offer), self._install_checkpoint
+                self._emit(Compute("files", read, partial(install, peer, offer.checkpoint)))
+        self._job_log.compact_log(files.digests.__contains__)
+
+    def _read_state(self, offer: CheckpointOffer) -> JobState | Exception:
+        try:
+            checkpoint = read_checkpoint(self._store, offer.checkpoint)
+            state = decode_job_state(checkpoint.job_state)
+            if not state.entry == checkpoint.entry == offer.checkpoint.entry:
+                raise ValueError(f"the checkpoint is not that of entry {offer.checkpoint.entry}")
+            if self._verify_start and not offer.proof:
+                self._verify_start(checkpoint)
+        except (LookupError, ValueError) as error:
+            return error
+        return state
+
+    def _install_checkpoint(
+        self, peer: int, checkpoint: CheckpointId, state: JobState | Exception, now: float
+    ) -> None:
+        self._is_installing = False
+        if isinstance(state, Exception):
+            self._files.delete_checkpoint(checkpoint.digest)
+            if isinstance(state, ValueError):
+                self._offers.pop(peer, None)
+                self._emit(Log("invalid_message", f"worker {peer}: {state}", is_warning=True))
+        elif checkpoint.entry.is_newer_than(self._log.head):
+            self._job_log.replace_log(checkpoint, state)
+            self._handle_head(now)
+
+    def _resolve_conflict(self, newer: EntryId, round_number: int, now: float) -> bool:
+        """Give up the own log, and return True, if no entry or round is lost, or after a waiver."""
+        log, membership = self._log, self._verifier.rosters.membership
+        version = log.get_membership_version(log.committed_index)
+        waived_indexes = membership.list_waived_workers(version)
+        min_round = self._job_log.committer.hard_state.min_round
+        is_superseded = not log.get_id(log.committed_index).term and round_number >= min_round
+        if is_superseded or self._job_log.owner.index in waived_indexes:
+            self._job_log.replace_log(None, None)
+            self._handle_head(now)
+            return True
+        if self._conflict_term != newer.term:
+            self._conflict_term = newer.term
+            message = (
+                f"entry {newer.index} of term {format_term(newer.term)} does not follow the "
+                f"committed entry {log.committed_index}, so this worker keeps its log; to discard "
+                "that, run `gradmesh members waive` for it"
+            )
+            self._emit(Log("outdated_version", message, is_warning=True))
+        return False

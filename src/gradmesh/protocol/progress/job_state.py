@@ -1,0 +1,102 @@
+"""Everything that follows from the log without a learner."""
+
+from dataclasses import dataclass
+
+import msgspec
+from msgspec import Struct
+
+from gradmesh.arrays import Buffer
+from gradmesh.protocol.consensus.log import LogItem
+from gradmesh.protocol.consensus.members import Membership
+from gradmesh.protocol.progress.ledger import (
+    Ledger,
+    RestoreUpdate,
+    StepUpdate,
+    create_ledger,
+    decode_ledger,
+    encode_ledger,
+)
+from gradmesh.protocol.progress.transitions import advance_ledger
+from gradmesh.protocol.reduce.clip_state import (
+    ClipState,
+    advance_clip_state,
+    decode_clip_state,
+    encode_clip_state,
+)
+from gradmesh.protocol.wire.actions import Log
+from gradmesh.protocol.wire.entries import Entry, EntryId, Header
+from gradmesh.protocol.wire.masks import decode_mask
+from gradmesh.protocol.wire.plans import RoundPlan
+from gradmesh.protocol.wire.records import Owner
+from gradmesh.protocol.wire.settings import ProtocolSettings
+from gradmesh.protocol.wire.signatures import decode_statement
+
+
+@dataclass(frozen=True, slots=True)
+class JobState:
+    """The state after `entry`. `header` is None at the start of a log."""
+
+    entry: EntryId
+    header: Header | None
+    ledger: Ledger
+    clip_state: ClipState
+
+    @property
+    def plan(self) -> RoundPlan:
+        return self.ledger.plan
+
+    @property
+    def signed_round(self) -> int:
+        """Nobody has signed the round at the start of a log."""
+        return self.plan.round if self.header else 0
+
+    @property
+    def voter_mask(self) -> int:
+        return decode_mask(self.header.voters) if self.header else 0
+
+
+@dataclass(slots=True)
+class StoredEntry(LogItem):
+    """`update` is what the entry does to the learner, and `step_index` the own cursor before it."""
+
+    update: StepUpdate | RestoreUpdate | None = None
+    step_index: int = 0
+
+
+class _EncodedState(Struct, frozen=True):
+    entry: EntryId
+    header: Header | None
+    ledger: bytes
+    clip_state: bytes
+
+
+def create_job_state(settings: ProtocolSettings, membership: Membership) -> JobState:
+    return JobState(EntryId(), None, create_ledger(settings, membership), ClipState())
+
+
+def advance_job_state(
+    state: JobState, entry: Entry, settings: ProtocolSettings, membership: Membership, owner: Owner
+) -> tuple[JobState, StoredEntry, tuple[Log, ...]]:
+    ledger, update, events = advance_ledger(state.ledger, entry.header, settings, membership)
+    clip_state = advance_clip_state(state.clip_state, entry, settings, owner.parameter_count)
+    step_index = state.plan.get_cursor(owner.index)
+    item = StoredEntry(entry.signed, entry.byte_count, entry, None, update, step_index)
+    return JobState(entry.id, entry.header, ledger, clip_state), item, events
+
+
+def prune_job_states(states: dict[int, JobState], committed_index: int) -> dict[int, JobState]:
+    """Keep those to which the log can return, and those that a checkpoint may still need."""
+    plan = states[committed_index].plan
+    indexes = {checkpoint.index for checkpoint in plan.checkpoints}
+    return {i: state for i, state in states.items() if i >= committed_index or i in indexes}
+
+
+def encode_job_state(state: JobState) -> bytes:
+    parts = encode_ledger(state.ledger), encode_clip_state(state.clip_state)
+    return msgspec.msgpack.encode(_EncodedState(state.entry, state.header, *parts))
+
+
+def decode_job_state(data: Buffer) -> JobState:
+    encoded = decode_statement(data, _EncodedState)
+    parts = decode_ledger(encoded.ledger), decode_clip_state(encoded.clip_state)
+    return JobState(encoded.entry, encoded.header, *parts)

@@ -1,0 +1,66 @@
+"""Which checkpoints the workers write, and which of them they retain."""
+
+from collections.abc import Collection, Iterable
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from gradmesh.protocol.progress.accounts import ModelProgress
+from gradmesh.protocol.wire.entries import CheckpointId
+from gradmesh.protocol.wire.vectors import STRIPE_BYTES
+
+# The log between two periodic checkpoints has this many stripes, or this many checkpoints' bytes.
+_MIN_INTERVAL_STRIPES = 64
+_LOG_SIZE_RATIO = 8
+_MAX_HISTORY_COUNT = 8
+
+
+class Snapshot(Struct, frozen=True, array_like=True):
+    """A planned checkpoint, with the progress to which a restore of it returns."""
+
+    index: int
+    round: int
+    model: ModelProgress
+    certified: CheckpointId | None = None
+
+
+def is_checkpoint_due(
+    snapshots: dict[int, Snapshot], previous_index: int, stripe_count: int
+) -> bool:
+    """`stripe_count` is the size of the log since the previous periodic checkpoint."""
+    previous = snapshots.get(previous_index)
+    if stripe_count < _MIN_INTERVAL_STRIPES or (previous and not previous.certified):
+        return False
+    size = max((item.certified.size for item in snapshots.values() if item.certified), default=0)
+    return stripe_count * STRIPE_BYTES >= _LOG_SIZE_RATIO * size
+
+
+def certify_snapshots(snapshots: dict[int, Snapshot], certified: Iterable[CheckpointId]) -> None:
+    for checkpoint in certified:
+        if (snapshot := snapshots.get(checkpoint.entry.index)) and not snapshot.certified:
+            snapshots[snapshot.index] = replace(snapshot, certified=checkpoint)
+
+
+def find_base_index(snapshots: Iterable[Snapshot]) -> int:
+    """Return the index of the second newest certified checkpoint, at which the log begins."""
+    return [0, 0, *sorted(item.index for item in snapshots if item.certified)][-2]
+
+
+def select_snapshots(
+    snapshots: Collection[Snapshot], pinned_indexes: Collection[int], round_number: int
+) -> tuple[Snapshot, ...]:
+    """Retain the pinned ones, the first, the two newest certified, and a history between those."""
+    ordered = sorted(snapshots, key=lambda item: item.index)
+    history = [item for item in ordered if item.certified]
+    if not history:
+        history = ordered[:1]
+
+    def compute_relative_gap(offset: int) -> float:
+        """The gaps grow with the square root of the age."""
+        earlier, later = history[offset - 1].round, history[offset + 1].round
+        return (later - earlier) ** 2 / (2 * round_number - earlier - later + 1)
+
+    while len(history) > _MAX_HISTORY_COUNT + 2:
+        del history[min(range(1, len(history) - 2), key=compute_relative_gap)]
+    indexes = {*pinned_indexes, *(item.index for item in history)}
+    return tuple(item for item in ordered if item.index in indexes)

@@ -1,0 +1,138 @@
+"""Reads what a worker has stored: at its start, and for commands that need no running worker."""
+
+from dataclasses import dataclass, field
+
+from gradmesh.protocol.consensus.committer import RETAINED_CONTRIBUTION_COUNT
+from gradmesh.protocol.consensus.log import LogItem, read_entry
+from gradmesh.protocol.consensus.members import Membership
+from gradmesh.protocol.progress.job_state import (
+    JobState,
+    StoredEntry,
+    advance_job_state,
+    create_job_state,
+    decode_job_state,
+    prune_job_states,
+)
+from gradmesh.protocol.reduce.clip_state import read_clip_summary
+from gradmesh.protocol.wire.checkpoints import read_checkpoint
+from gradmesh.protocol.wire.entries import Entry, EntryId
+from gradmesh.protocol.wire.pushes import Contribution, RoundInput
+from gradmesh.protocol.wire.records import HardState, Store, decode_record
+from gradmesh.protocol.wire.settings import ProtocolSettings
+
+
+@dataclass(slots=True)
+class StoredState:
+    """A worker's durable state.
+
+    Attributes:
+        states: The job's states by entry index, as `prune_job_states` leaves them.
+        entries: Those after `hard_state.base`.
+        contributions: The latest own totals, and `round_input` its latest as a leader.
+        segment: The first unused segment of the commit log.
+        is_reset: Whether the stored records are void.
+    """
+
+    hard_state: HardState
+    states: dict[int, JobState]
+    committed_index: int
+    segment: int
+    entries: list[StoredEntry] = field(default_factory=list)
+    contributions: tuple[Contribution, ...] = ()
+    round_input: RoundInput | None = None
+    is_reset: bool = False
+
+    @property
+    def base(self) -> EntryId:
+        return self.hard_state.base.entry if self.hard_state.base else EntryId()
+
+    @property
+    def head(self) -> JobState:
+        return self.states[self.base.index + len(self.entries)]
+
+    @property
+    def committed(self) -> JobState:
+        return self.states[self.committed_index]
+
+    @property
+    def published_round(self) -> int:
+        return max(self.hard_state.min_round, self.committed.signed_round)
+
+
+def create_stored_state(
+    store: Store, hard_state: HardState, settings: ProtocolSettings, membership: Membership
+) -> StoredState:
+    """Return a state without entries, whose first commit supersedes all records in `store`."""
+    segment = max((location.segment + 1 for location, _ in store.iterate_records()), default=0)
+    state = _read_base(store, hard_state, segment, settings, membership)
+    state.is_reset = True
+    return state
+
+
+def read_stored_state(
+    store: Store, settings: ProtocolSettings, membership: Membership
+) -> StoredState | None:
+    """Apply the stored amendments to `membership`. Return None if `store` has no record.
+
+    Raise LookupError if the checkpoint before the entries is missing or damaged.
+    """
+    hard_state = round_input = None
+    contributions: tuple[Contribution, ...] = ()
+    items: list[LogItem] = []
+    for location, data in store.iterate_records():
+        record = decode_record(data)
+        hard_state, round_input = record.hard_state or hard_state, record.round_input or round_input
+        contributions = (contributions if location.ordinal else ()) + record.contributions
+        contributions = contributions[-RETAINED_CONTRIBUTION_COUNT:]
+        if record.is_reset:
+            items.clear()
+        for entry in record.entries:
+            while items and items[-1].id.index >= entry.id.index:
+                items.pop()
+            items.append(LogItem(entry.signed, entry.byte_count, None, location))
+    if hard_state is None:
+        return None
+    state = _read_base(store, hard_state, location.segment + 1, settings, membership)
+    state.contributions, state.round_input = contributions, round_input
+    for item in items:
+        if item.id.index > state.base.index:
+            _append_item(state, item, store, settings, membership)
+    return state
+
+
+def _read_base(
+    store: Store,
+    hard_state: HardState,
+    segment: int,
+    settings: ProtocolSettings,
+    membership: Membership,
+) -> StoredState:
+    membership.apply_amendments(hard_state.amendments)
+    if hard_state.base:
+        base = decode_job_state(read_checkpoint(store, hard_state.base).job_state)
+    else:
+        base = create_job_state(settings, membership)
+    return StoredState(hard_state, {base.entry.index: base}, base.entry.index, segment)
+
+
+def _append_item(
+    state: StoredState,
+    item: LogItem,
+    store: Store,
+    settings: ProtocolSettings,
+    membership: Membership,
+) -> None:
+    header = item.header
+    if header.parent != state.head.entry:
+        raise LookupError(f"the commit log lacks the parent of entry {header.index}")
+    summary = read_clip_summary(header)
+    needs_vector = summary is not None and summary.has_calibration
+    entry = read_entry(store, item) if needs_vector else Entry(item.signed)
+    owner = state.hard_state.owner
+    head, stored, _ = advance_job_state(state.head, entry, settings, membership, owner)
+    stored.entry, stored.location, stored.byte_count = None, item.location, item.byte_count
+    state.entries.append(stored)
+    state.states[header.index] = head
+    if header.commits_parent:
+        state.committed_index = header.parent.index
+        state.states = prune_job_states(state.states, state.committed_index)

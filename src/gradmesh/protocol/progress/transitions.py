@@ -1,0 +1,315 @@
+"""The ledger after one more entry, and what that entry does to the model."""
+
+from typing import NamedTuple
+
+import numpy as np
+from msgspec.structs import replace
+
+from gradmesh.protocol.consensus.members import Amendment, Membership
+from gradmesh.protocol.progress import participation, retention, stopping
+from gradmesh.protocol.progress.accounts import ModelProgress, amend_accounts, record_step
+from gradmesh.protocol.progress.ledger import Ledger, RestoreUpdate, StepUpdate
+from gradmesh.protocol.progress.participation import WORKER_TYPE, Participation
+from gradmesh.protocol.progress.repairs import RepairPlanner, is_small_job
+from gradmesh.protocol.progress.retention import Snapshot
+from gradmesh.protocol.progress.schedule import is_last_part
+from gradmesh.protocol.progress.tables import Flags, copy_table
+from gradmesh.protocol.wire.actions import Log
+from gradmesh.protocol.wire.entries import Header, RoundSum
+from gradmesh.protocol.wire.masks import encode_mask, pack_mask, unpack_mask
+from gradmesh.protocol.wire.settings import ProtocolSettings
+
+# Between two periodic checkpoints, departures may cause this many more.
+_MAX_DEPARTURE_CHECKPOINTS = 4
+# While the contributors stay the same, the need for a repair changes slowly.
+_REVIEW_INTERVAL_ROUNDS = 16
+
+
+class Transition(NamedTuple):
+    """Unless `update` is a step, the entry's sum is not applied, and advances no cursor."""
+
+    ledger: Ledger
+    update: StepUpdate | RestoreUpdate | None
+    events: tuple[Log, ...]
+
+
+def advance_ledger(
+    ledger: Ledger, header: Header, settings: ProtocolSettings, membership: Membership
+) -> Transition:
+    builder = _TransitionBuilder(ledger, header, settings)
+    for amendment in membership.amendments[ledger.membership_version : header.membership_version]:
+        builder.apply_amendment(amendment, membership)
+    if header.round_sum and not ledger.has_result:
+        builder.apply_sum(header.round_sum)
+    return builder.create_transition()
+
+
+class _TransitionBuilder:
+    def __init__(self, parent: Ledger, header: Header, settings: ProtocolSettings) -> None:
+        self._parent, self._index, self._settings = parent, header.index, settings
+        self._ledger = replace(parent, contributors=b"")
+        self._workers = copy_table(parent.worker_bytes, WORKER_TYPE)
+        self._snapshots = {item.index: item for item in parent.snapshots}
+        self._update: StepUpdate | RestoreUpdate | None = None
+        self._events: list[Log] = []
+        self._has_slow_worker = False
+        self._workers["voted_round"][unpack_mask(header.voters, len(self._workers))] = parent.round
+        self._ledger.stripe_count += max(1, len(header.stripe_digests) - 1)
+        self._has_new_snapshots = bool(header.certified)
+        retention.certify_snapshots(self._snapshots, header.certified)
+
+    def apply_amendment(self, amendment: Amendment, membership: Membership) -> None:
+        ledger, row_count = self._ledger, max(len(self._workers), amendment.member.index + 1)
+        ledger.membership_version, self._has_new_snapshots = amendment.version, True
+        self._workers = copy_table(self._workers.tobytes(), WORKER_TYPE, row_count)
+        participation.amend_workers(self._workers, amendment, membership)
+        ledger.model = amend_accounts(ledger.model, amendment, row_count)
+        for index, item in self._snapshots.items():
+            model = amend_accounts(item.model, amendment, row_count)
+            self._snapshots[index] = replace(item, model=model)
+        if amendment.action != "restore":
+            return
+        snapshot = self._snapshots.get(amendment.checkpoint_index)
+        if snapshot and snapshot.certified and not self._parent.plan.is_final:
+            ledger.has_result, ledger.restore_indexes = False, ()
+            self._restore_snapshot(
+                snapshot, f"for the operator's restore of round {snapshot.round}"
+            )
+        else:
+            ledger.failed_restore_version = amendment.version
+            message = f"amendment {amendment.version} restores nothing: the job has finished, or "
+            message += f"no longer retains checkpoint {amendment.checkpoint_index}"
+            self._events.append(Log("restore_failed", message, is_warning=True))
+
+    def apply_sum(self, round_sum: RoundSum) -> None:
+        ledger, settings = self._ledger, self._settings
+        ledger.required = b""
+        if not (round_sum.is_conserved or ledger.failed_index):
+            ledger.failed_index = self._index
+            message = f"the vector of entry {self._index} is not the sum of the workers' totals"
+            self._events.append(Log("audit_alarm", message, is_warning=True))
+        parts = participation.record_reports(self._workers, round_sum, ledger.round, settings)
+        self._has_slow_worker = min(round_sum.step_counts.values(), default=2) < 2
+        if round_sum.has_expired_rows:
+            ledger.restore_indexes = ()
+        needs_review = self._needs_review(round_sum)
+        if needs_review and self._repair_absences(parts.is_contributing):
+            ledger.expected_repair_rounds = 0
+        elif ledger.model.position == settings.rounds:
+            self._select_result(round_sum, parts)
+        elif round_sum.weight:
+            if round_sum.contributors != self._parent.contributors:
+                self._plan_restore_point(parts.is_absent)
+            if ledger.needs_validation and round_sum.validations:
+                self._validate_model(round_sum, parts)
+            self._take_step(round_sum, parts)
+            if ledger.model.position == settings.rounds:
+                self._plan_last_round(round_sum.compute_seconds)
+            elif needs_review:
+                ledger.expected_repair_rounds = self._count_repair_rounds(
+                    self._workers["is_member"]
+                )
+
+    def create_transition(self) -> Transition:
+        ledger, settings, workers = self._ledger, self._settings, self._workers
+        position, is_running = ledger.model.position, not ledger.has_result
+        ledger.expected_repair_rounds *= is_running
+        ledger.remaining_rounds = settings.rounds - position + ledger.expected_repair_rounds
+        ledger.needs_validation = is_running and stopping.is_validation_due(settings, position)
+        is_synchronous = ledger.needs_validation or is_last_part(settings, position)
+        # A small job is reproducible until a worker is too slow even for one minibatch a round.
+        max_age = settings.max_total_age
+        if is_small_job(workers):
+            max_age = self._has_slow_worker * max_age // 2
+        ledger.max_total_age = 0 if is_synchronous else max_age
+        ledger.worker_bytes = workers.tobytes()
+        self._plan_checkpoints()
+        return Transition(ledger, self._update, tuple(self._events))
+
+    def _create_planner(self, is_present: Flags) -> RepairPlanner:
+        return RepairPlanner(self._ledger, self._workers, is_present, self._settings)
+
+    def _list_restore_points(self) -> list[Snapshot]:
+        return [self._snapshots[index] for index in self._ledger.restore_indexes]
+
+    def _needs_review(self, round_sum: RoundSum) -> bool:
+        ledger = self._ledger
+        return bool(np.count_nonzero(self._workers["missed_count"])) and (
+            round_sum.contributors != self._parent.contributors
+            or ledger.round % _REVIEW_INTERVAL_ROUNDS == 0
+            or is_last_part(self._settings, ledger.model.position)
+        )
+
+    def _count_repair_rounds(self, is_present: Flags) -> int:
+        return self._create_planner(is_present).plan_repair(self._list_restore_points())[1]
+
+    def _plan_last_round(self, compute_seconds: float) -> None:
+        """One more round, without a step, shows the last validation and who has returned."""
+        ledger, timeout = self._ledger, self._settings.network.start_timeout_seconds
+        absent_counts = ledger.model.accounts["absent_count"]
+        may_return = self._workers["is_member"] & (absent_counts * compute_seconds < timeout)
+        ledger.expected_repair_rounds = self._count_repair_rounds(may_return)
+        is_open = absent_counts[may_return].any() or ledger.expected_repair_rounds
+        ledger.has_result = not (is_open or self._settings.validation_rounds)
+        self._workers["backoff"] = 0
+        if ledger.expected_repair_rounds:
+            is_required = self._create_planner(may_return & (absent_counts > 0)).is_claimant
+            ledger.required = encode_mask(pack_mask(is_required))
+
+    def _repair_absences(self, is_present: Flags) -> bool:
+        """Return whether the round's sum is discarded."""
+        ledger = self._ledger
+        snapshot, count = self._create_planner(is_present).plan_repair(self._list_restore_points())
+        reason = "to restore the workers' weights"
+        if snapshot:
+            # Otherwise the job takes no step until the checkpoint is certified.
+            if snapshot.certified:
+                ledger.repair_rounds += self._restore_snapshot(snapshot, reason)
+            return True
+        if count:
+            ledger.repair_rounds += count
+            ledger.restore_indexes = ()
+            ledger.model = replace(ledger.model, position=ledger.model.position - count)
+            self._record_repeat(count, reason)
+            # The totals have the rate of the former position.
+            self._invalidate_totals()
+        return count > 0
+
+    def _restore_snapshot(self, snapshot: Snapshot, reason: str) -> int:
+        ledger = self._ledger
+        count = max(0, ledger.model.step_count - snapshot.model.step_count)
+        ledger.restore_indexes = tuple(i for i in ledger.restore_indexes if i <= snapshot.index)
+        self._load_checkpoint(snapshot, snapshot.model)
+        self._record_repeat(count, reason)
+        return count
+
+    def _load_checkpoint(self, snapshot: Snapshot, model: ModelProgress) -> None:
+        assert snapshot.certified
+        ledger, self._update = self._ledger, RestoreUpdate(snapshot.certified)
+        ledger.model = model
+        ledger.restored_indexes = ledger.restored_indexes | {self._index: snapshot.index}
+        self._invalidate_totals()
+
+    def _invalidate_totals(self) -> None:
+        ledger = self._ledger
+        ledger.restored_model_number = ledger.model_number = self._parent.model_number + 1
+
+    def _record_repeat(self, count: int, reason: str) -> None:
+        self._ledger.extension_rounds += count
+        position = self._ledger.model.position
+        message = f"the schedule went back by {count} rounds {reason}; its position is {position}"
+        self._events.append(Log("repeat", message))
+
+    def _plan_restore_point(self, is_absent: Flags) -> None:
+        """Retain the models before the first and the two latest departures that may need one."""
+        ledger, points, model = self._ledger, self._list_restore_points(), self._ledger.model
+        absent_counts = model.accounts["absent_count"]
+        planner = self._create_planner(is_departing := is_absent & (absent_counts == 0))
+        needed = planner.select_restore_points(points, self._workers["is_expected"])
+        step_counts = {item.model.step_count for item in needed}
+        step_counts.update((model.step_count - absent_counts[is_absent]).tolist())
+        points = [item for item in points if item.model.step_count in step_counts]
+        indexes = [item.index for item in points]
+        is_due = bool(is_departing.any())
+        if points:
+            is_due = (
+                bool(planner.is_claimant.any()) and points[-1].model.step_count < model.step_count
+            )
+        if is_due and ledger.departure_count < _MAX_DEPARTURE_CHECKPOINTS:
+            ledger.departure_count += 1
+            indexes = [*indexes[:1], *indexes[1:][-1:], self._plan_parent_checkpoint()]
+        ledger.restore_indexes = tuple(indexes)
+
+    def _plan_parent_checkpoint(self) -> int:
+        index, self._has_new_snapshots = self._index - 1, True
+        self._snapshots.setdefault(index, Snapshot(index, self._parent.round, self._parent.model))
+        return index
+
+    def _compare_versions(self, round_sum: RoundSum) -> stopping.Comparison:
+        ledger = self._ledger
+        if not ledger.model.best_indexes:
+            return stopping.Comparison(is_best=True)
+        ledger.model = stopping.record_validations(ledger.model, round_sum.validations)
+        best_position = self._snapshots[ledger.model.best_indexes[-1]].model.position
+        return stopping.compare_versions(ledger.model, best_position, self._workers, self._settings)
+
+    def _validate_model(self, round_sum: RoundSum, parts: Participation) -> None:
+        ledger, (is_best, _, skipped_rounds) = self._ledger, self._compare_versions(round_sum)
+        model = ledger.model
+        if is_best:
+            is_disputable = (parts.is_absent & self._workers["is_member"]).any()
+            earlier = model.best_indexes[:1] if is_disputable else model.best_indexes[:-1]
+            best_indexes = (*earlier, self._plan_parent_checkpoint())
+            ledger.model = stopping.replace_best_versions(model, best_indexes)
+        elif skipped_rounds:
+            position = model.position + skipped_rounds
+            model = replace(
+                model, position=position, max_position=max(position, model.max_position)
+            )
+            skipping = replace(ledger, model=model)
+            planner = RepairPlanner(skipping, self._workers, parts.is_contributing, self._settings)
+            if not planner.count_extension_rounds(planner.is_claimant):
+                ledger.model = model
+                ledger.round += skipped_rounds
+                self._workers["missed_round"] += skipped_rounds
+                ledger.skipped_rounds += skipped_rounds
+
+    def _take_step(self, round_sum: RoundSum, parts: Participation) -> None:
+        ledger, position = self._ledger, self._ledger.model.position
+        if np.count_nonzero(parts.is_absent):
+            participation.record_absences(
+                self._workers, parts.is_absent, ledger.round, self._settings
+            )
+        ledger.contributors = round_sum.contributors
+        ledger.round += 1
+        ledger.model_number += 1
+        ledger.model, owner_factors = record_step(
+            ledger.model, self._workers, parts, round_sum, ledger.round, self._settings
+        )
+        self._update = StepUpdate(position, owner_factors)
+
+    def _select_result(self, round_sum: RoundSum, parts: Participation) -> None:
+        """Compare the model with one of the best versions. It is the result once none is left."""
+        ledger, is_worse = self._ledger, self._compare_versions(round_sum).is_worse
+        accounts, best_indexes = ledger.model.copy_accounts(), ledger.model.best_indexes
+        accounts["absent_count"] *= parts.is_absent
+        ledger.model = replace(ledger.model, account_bytes=accounts.tobytes())
+        if is_worse:
+            if not (best := self._snapshots[best_indexes[-1]]).certified:
+                return
+            self._load_checkpoint(best, stopping.select_version(ledger.model, best.model))
+            ledger.restore_indexes = ()
+        ledger.model = stopping.replace_best_versions(ledger.model, best_indexes[:-1])
+        ledger.has_result = not (is_worse or ledger.model.best_indexes)
+
+    def _plan_checkpoints(self) -> None:
+        ledger, snapshots = self._ledger, self._snapshots
+        if ledger.has_result:
+            is_due = not self._parent.has_result
+        else:
+            is_due = retention.is_checkpoint_due(
+                snapshots, ledger.periodic_index, ledger.stripe_count
+            )
+        if is_due:
+            snapshots[self._index] = Snapshot(self._index, ledger.round, ledger.model)
+            ledger.periodic_index, ledger.stripe_count, ledger.departure_count = self._index, 0, 0
+        elif not self._has_new_snapshots:
+            return
+        base_index = retention.find_base_index(snapshots.values())
+        # No worker can compute a checkpoint from before its log.
+        usable = {i for i, item in snapshots.items() if item.certified or i >= base_index}
+        ledger.restore_indexes = tuple(i for i in ledger.restore_indexes if i in usable)
+        if not usable.issuperset(ledger.model.best_indexes):
+            best_indexes = tuple(i for i in ledger.model.best_indexes if i in usable)
+            ledger.model = stopping.replace_best_versions(ledger.model, best_indexes)
+        ledger.restored_indexes = {
+            i: j for i, j in ledger.restored_indexes.items() if i > base_index
+        }
+        pinned = [
+            ledger.periodic_index,
+            *ledger.model.best_indexes,
+            *ledger.restored_indexes.values(),
+        ]
+        for index in ledger.restore_indexes:
+            pinned += [index, *snapshots[index].model.best_indexes]
+        ledger.snapshots = retention.select_snapshots(snapshots.values(), pinned, ledger.round)

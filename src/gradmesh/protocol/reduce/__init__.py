@@ -1,0 +1,1 @@
+"""One round: contribute, clip, aggregate, propose and co-sign."""

@@ -1,0 +1,99 @@
+"""The role of every worker but the leader. A leaf is an aggregator with only its own push."""
+
+import math
+from functools import partial
+
+from gradmesh.protocol.overlay.links import Link
+from gradmesh.protocol.overlay.routes import Router
+from gradmesh.protocol.reduce.deadlines import (
+    Subtree,
+    find_expected_workers,
+    find_median_deadline,
+    scale_time,
+)
+from gradmesh.protocol.reduce.inbox import Inbox
+from gradmesh.protocol.reduce.summaries import Sum, sign_sum
+from gradmesh.protocol.reduce.summing import compute_sum
+from gradmesh.protocol.reduce.validity import select_pushes
+from gradmesh.protocol.wire.actions import ActionSink, Compute
+from gradmesh.protocol.wire.entries import EntryId
+from gradmesh.protocol.wire.masks import create_mask
+from gradmesh.protocol.wire.messages import Submission
+from gradmesh.protocol.wire.pushes import Push
+
+
+class Aggregator:
+    """Sums its inbox when all expected workers have answered, and at each deadline before that.
+
+    Attributes:
+        deadline: The time at which `poll` must be called again.
+    """
+
+    def __init__(self, inbox: Inbox, router: Router, emit: ActionSink) -> None:
+        self._inbox = inbox
+        self._router = router
+        self._emit = emit
+        self._round: tuple[int, EntryId] | None = None
+        self._revision = self._answered_mask = 0
+        self._summed_at = 0.0
+        self._is_summing = False
+        self._submission: Submission | None = None
+        self._parent: int | None = None
+        self._submission_count = 0
+        self.deadline = math.inf
+
+    def poll(self, subtree: Subtree, now: float) -> None:
+        inbox, link, self.deadline = self._inbox, self._router.parent, math.inf
+        if link is None or self._is_summing or not inbox.voted_mask:
+            return
+        is_first = self._round != (link.peer, inbox.context.head)
+        if not is_first and inbox.revision == self._revision:
+            return
+        if self._router.children and now < (deadline := self._find_deadline(subtree, is_first)):
+            self.deadline = deadline
+            return
+        self._round, self._revision = (link.peer, inbox.context.head), inbox.revision
+        self._answered_mask, self._summed_at = inbox.answered_mask, now
+        self._sum_pushes(inbox.list_pushes(link.peer, self._router.children), link.peer, now)
+
+    def offer_push(self, link: Link) -> None:
+        """A narrow link must not queue the pushes of rounds that have ended."""
+        submission, context = self._submission, self._inbox.context
+        if submission and link.peer == self._parent and submission.push.head == context.head:
+            link.offer_message("push", (context.term, self._submission_count), submission)
+
+    def _find_deadline(self, subtree: Subtree, is_first: bool) -> float:
+        inbox = self._inbox
+        expected_mask = find_expected_workers(inbox.context, subtree)
+        is_complete = not expected_mask & ~inbox.answered_mask
+        if is_complete and (is_first or expected_mask & ~self._answered_mask):
+            return -math.inf
+        if is_first:
+            # A child can claim a subtree that it does not have.
+            child_mask = expected_mask & create_mask(self._router.children)
+            masks = filter(None, (expected_mask, child_mask))
+            return min((find_median_deadline(inbox, mask) for mask in masks), default=-math.inf)
+        limit = self._summed_at + inbox.context.settings.network.link_timeout_seconds
+        return min(scale_time(inbox, self._summed_at), limit)
+
+    def _sum_pushes(self, pushes: list[Push], parent: int, now: float) -> None:
+        context, (selected, duplicate_mask) = self._inbox.context, select_pushes(pushes)
+        if duplicate_mask:
+            # Only a new round separates these workers, and only the leader can start it.
+            envelopes = tuple(envelope for push in pushes for envelope in push.envelopes)
+            self._finish_sum(parent, Push(context.head, envelopes), now)
+        elif len(selected) == 1:
+            self._finish_sum(parent, selected[0], now)
+        else:
+            self._is_summing = True
+            run = partial(compute_sum, selected, context)
+            self._emit(Compute("vectors", run, partial(self._record_sum, parent, selected)))
+
+    def _record_sum(self, parent: int, inputs: list[Push], result: Sum, now: float) -> None:
+        self._inbox.history.add_sum(inputs, result)
+        self._finish_sum(parent, sign_sum(result.push, self._inbox.signer), now)
+
+    def _finish_sum(self, parent: int, push: Push, _: float) -> None:
+        self._is_summing, self._parent, self._submission = False, parent, Submission(push)
+        self._submission_count += 1
+        self._router.mark_parent_due()

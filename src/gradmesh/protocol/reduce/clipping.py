@@ -1,0 +1,356 @@
+"""The clip that every parent applies to the pushes of its children, and to its own.
+
+A push may be `influence.limit` times as long as the median of the others predicts. A shard whose
+label rate differs from the job's gets more: most of it along the direction that this difference
+explains, which is that of the zero-label gradient. journal/clipping.md has the gain of each part.
+
+The length of a sum does not show that of its workers' gradients: they cancel at the optimum, and
+add up when they resist an attacker. So each sum reports the medians of its workers, and each
+version those of all workers, for the parents that have too few inputs.
+"""
+
+import math
+import statistics
+from collections.abc import Mapping, Sequence
+from functools import lru_cache
+from typing import NamedTuple
+
+import numpy as np
+
+from gradmesh.arrays import Buffer
+from gradmesh.kernels.bands import Doubles
+from gradmesh.protocol.consensus.roster import Roster
+from gradmesh.protocol.reduce.averages import AverageUpdate
+from gradmesh.protocol.reduce.context import RoundContext
+from gradmesh.protocol.reduce.metric import (
+    Folds,
+    Products,
+    compute_medians,
+    compute_products,
+    fold_shares,
+)
+from gradmesh.protocol.wire.medians import MAX_MEDIAN, WorkerMedians
+from gradmesh.protocol.wire.pushes import Average, Push
+
+# What a label deviation of 1 adds to the radius along the zero-label gradient, and across it, in
+# multiples of that gradient's norm. A shard's frauds differ from the job's, which adds the latter.
+_PARALLEL_FACTOR = 1.5
+_ORTHOGONAL_FACTOR = 0.9
+# Every shard gets the floor, so a larger one would let any attacker exceed `influence.limit`.
+_PARALLEL_FLOOR_FACTOR = 1.25
+_MIN_OVERALL_FRACTION = 0.5
+_MIN_ALIGNMENT = 0.5
+# Larger weights lengthen all gradients, and with them every radius. So a push may enlarge the model
+# only by this multiple of the typical loss, which has the unit of a gradient times the model.
+_GROWTH_FACTOR = 0.3
+# A model that fits well has little curvature along itself, so shrinking it harms most. An honest
+# shard shrinks it by at most about its own loss.
+_SHRINKAGE_FACTOR = 5
+_TINY = 1e-100
+
+_WorkerValues = tuple[tuple[int, float], ...]
+
+
+class ClipInput(NamedTuple):
+    """One push that has a vector.
+
+    Attributes:
+        unit: Multiplies the values of `share`.
+        weights: The objective weight in each of its totals, by worker index.
+        loss: The median training loss of its totals, or 0 if it is unknown.
+        medians: Those that its aggregator reports.
+        average: That of its sender's earlier pushes.
+        lengths: Those that its workers have signed.
+    """
+
+    share: Buffer
+    unit: float
+    weights: Mapping[int, float]
+    loss: float = 0.0
+    medians: WorkerMedians | None = None
+    average: Average | None = None
+    lengths: Sequence[float] = ()
+
+
+class ClipResult(NamedTuple):
+    """A factor in [0, 1] and the next average for each input, and the medians of all workers."""
+
+    factors: list[float]
+    medians: WorkerMedians | None = None
+    averages: Sequence[Average] = ()
+
+
+class _Expectations(NamedTuple):
+    """What the manifest says about the workers of each input.
+
+    Attributes:
+        surpluses: The sum of their positive label deviations. `deficits` has the negative ones.
+        spreads: The length of the sum of their label deviations, if each has its own direction.
+    """
+
+    weights: Doubles
+    scales: Doubles
+    allowances: Doubles
+    surpluses: Doubles
+    deficits: Doubles
+    spreads: Doubles
+
+
+class _Measurements(NamedTuple):
+    """Each input's signed length along the zero-label gradient, and its length across it.
+
+    Attributes:
+        growths: Each input's negated dot product with the model.
+        lengths: The Euclidean norm of each input's push alone.
+        unit: The norm of the gradient that a label deviation of 1 causes.
+    """
+
+    parallel: Doubles
+    orthogonal: Doubles
+    growths: Doubles
+    lengths: Doubles
+    unit: float
+    products: Products
+
+
+def create_clip_input(push: Push) -> ClipInput:
+    assert push.vector
+    totals = [vote.total for vote in push.votes.values() if vote.total and vote.total.weight]
+    losses = [total.loss for total in totals if total.loss > 0]
+    loss = statistics.median_low(losses or [0.0])
+    unit, lengths = 2.0**push.vector.shift, [total.length for total in totals]
+    return ClipInput(
+        push.vector.share, unit, push.weights, loss, push.medians, push.average, lengths
+    )
+
+
+def compute_clip(inputs: Sequence[ClipInput], context: RoundContext) -> ClipResult:
+    """The result has the same bits on every machine."""
+    settings, roster = context.settings, context.roster
+    if not (inputs and settings.influence.enabled and roster.attacker_count):
+        return ClipResult([1.0] * len(inputs))
+    if len(inputs) == 1:
+        return ClipResult([1.0], inputs[0].medians)
+    job_allowances = tuple(settings.influence.allowances.items())
+    groups = (tuple(item.weights.items()) for item in inputs)
+    rows = [_compute_expectation(roster, group, job_allowances) for group in groups]
+    expected = _Expectations(*np.array(rows).T)
+    votes = _count_votes(inputs, roster.attacker_count)
+    # Attackers can control the medians of few workers.
+    has_honest_majority = votes.sum() > 2 * roster.attacker_count
+    job_medians = None if has_honest_majority else context.clip_state.get_medians(context.term)
+    update, measured, decayed = _measure_inputs(
+        inputs, expected.weights, votes, job_medians, context
+    )
+    relative_scales = expected.scales / expected.scales.min()
+    limits, rate = settings.influence.limit * relative_scales, settings.positive_rate
+    medians = _compute_worker_medians(inputs, measured, expected, votes, update.losses)
+    reports = [job_medians or item.medians for item in inputs]
+    radii = limits * _predict_norms(measured, expected, votes, reports) + _TINY
+
+    def compute_scores(rows: _Measurements) -> Doubles:
+        growth_scores = _score_growths(rows, expected, job_medians or medians, limits, rate)
+        scores: Doubles = np.fmax(_score_norms(rows, expected, radii, rate), growth_scores)
+        return scores / expected.allowances
+
+    # A score is convex, so it stays below the line between those for the factors 0 and 1.
+    before, after = compute_scores(decayed), compute_scores(measured)
+    # A push within the radius passes also if the radius has fallen below the average.
+    headroom = np.maximum(1 - before, 1 - settings.tracking.smoothing)
+    factors = headroom / np.maximum(after - before, headroom)
+    max_lengths = _compute_max_sum_length(inputs, roster) * limits * expected.allowances
+    max_lengths[[len(item.weights) == 1 for item in inputs]] = math.inf
+    factors = np.fmin(factors, (max_lengths + _TINY) / (measured.lengths + _TINY))
+    return ClipResult(factors.tolist(), medians, update.encode_averages(factors))
+
+
+def _compute_max_sum_length(inputs: Sequence[ClipInput], roster: Roster) -> float:
+    """Return the sum of the signed lengths, without as many as attackers can have inflated.
+
+    It bounds a sum of most workers, whose aggregator could report any medians until it is checked.
+    """
+    lengths = sorted(length for item in inputs for length in item.lengths)
+    has_most_workers = 2 * len(lengths) > len(roster.members)
+    return math.fsum(lengths[: -roster.attacker_count]) if has_most_workers else math.inf
+
+
+def _count_votes(inputs: Sequence[ClipInput], attacker_count: int) -> Doubles:
+    """Return each input's weight in the medians: its workers that have rows, up to a limit.
+
+    The largest sum has a majority, and so sets its own radius, only if attackers could otherwise
+    have one. They control the medians of sums with up to `2 * attacker_count` workers in all.
+    """
+    counts = [max(1, sum(map(bool, item.weights.values()))) for item in inputs]
+    max_count = max(sorted(counts)[-2], 2 * attacker_count + 1)
+    return np.array([min(count, max_count) for count in counts], float)
+
+
+def _split_norms(measured: _Measurements, expected: _Expectations) -> tuple[Doubles, Doubles]:
+    """Return the label deviation in each input's direction, and the length that exceeds it."""
+    parallel = measured.parallel
+    deviations = (parallel < 0) * expected.surpluses + (parallel > 0) * expected.deficits
+    excesses = np.abs(parallel) - _PARALLEL_FACTOR * measured.unit * deviations
+    return deviations, _add_squares(measured.orthogonal, np.maximum(excesses, 0))
+
+
+def _compute_worker_medians(
+    inputs: Sequence[ClipInput],
+    measured: _Measurements,
+    expected: _Expectations,
+    votes: Doubles,
+    losses: Doubles,
+) -> WorkerMedians:
+    products, (_, unexplained) = measured.products, _split_norms(measured, expected)
+    norms = unexplained / (expected.weights * expected.scales.min())
+    growths = np.abs(measured.growths) / expected.weights
+    for index, item in enumerate(inputs):
+        if report := item.medians:
+            norms[index], growths[index] = _compute_worker_norm(products, report), report.growth
+    losses = np.where(losses > 0, losses, math.inf)
+    norm, growth, loss = compute_medians(np.array([norms, growths, losses]), votes)
+    fraction = norm / (products.compute_norm(products.median_energies) + _TINY)
+    values = np.fmin([fraction, growth, loss, *products.median_energies], MAX_MEDIAN).tolist()
+    return WorkerMedians(tuple(values[3:]), *values[:3])
+
+
+def _compute_worker_norm(products: Products, medians: WorkerMedians) -> float:
+    return medians.unexplained_fraction * products.compute_norm(medians.energies)
+
+
+def _score_norms(
+    measured: _Measurements, expected: _Expectations, radii: Doubles, rate: float
+) -> Doubles:
+    """Return each input's length as a multiple of the largest permitted one in its direction."""
+    weights, scales, spreads = expected.weights, expected.scales, expected.spreads
+    parallel, orthogonal, unit = np.abs(measured.parallel), measured.orthogonal, measured.unit
+    deviations, _ = _split_norms(measured, expected)
+    explained = _PARALLEL_FACTOR * unit * deviations
+    # An honest shard's orthogonal part comes with a parallel one, which an attacker would omit.
+    alignments = parallel * spreads * (deviations > 0)
+    alignments /= orthogonal * np.maximum(deviations, spreads / scales) + _TINY
+    # A shard with the job's label rate can have other frauds than the job, or a hotspot's features.
+    min_deviations = _MIN_ALIGNMENT * rate * scales * np.sqrt(weights)
+    explained = np.maximum(explained, _PARALLEL_FLOOR_FACTOR * unit * min_deviations)
+    floors = np.maximum(_MIN_ALIGNMENT * spreads, min_deviations)
+    extra = _ORTHOGONAL_FACTOR * unit * np.maximum(spreads * np.minimum(alignments, 1), floors)
+    return _add_squares(
+        parallel / _add_squares(radii, explained), orthogonal / _add_squares(radii, extra)
+    )
+
+
+def _score_growths(
+    measured: _Measurements,
+    expected: _Expectations,
+    medians: WorkerMedians,
+    limits: Doubles,
+    rate: float,
+) -> Doubles:
+    """Return how much each input enlarges or shrinks the model, as a multiple of its limit."""
+    weights, growth, loss = expected.weights, medians.growth, medians.loss
+    loss_weights = np.maximum(weights, 1) * expected.scales + expected.spreads / (rate or 1.0)
+    # While the model learns one shard's own frauds, each of them enlarges it by up to 0.28.
+    growth_limit = _GROWTH_FACTOR * max(loss, rate * (1 - rate))
+    loss_limits = np.where(measured.growths > 0, growth_limit, _SHRINKAGE_FACTOR * loss)
+    max_growths: Doubles = limits * growth * weights + loss_limits * loss_weights
+    return np.abs(measured.growths) / (max_growths + _TINY)
+
+
+def _add_squares(first: Doubles, second: Doubles) -> Doubles:
+    """Return the root of the sum. The bits of `np.hypot` depend on the C library."""
+    return np.sqrt(first * first + second * second)
+
+
+def _measure_inputs(
+    inputs: Sequence[ClipInput],
+    weights: Doubles,
+    votes: Doubles,
+    job_medians: WorkerMedians | None,
+    context: RoundContext,
+) -> tuple[AverageUpdate, _Measurements, _Measurements]:
+    """Measure each input's next average with its whole push, and without it."""
+    settings, calibration, count = context.settings, context.clip_state.calibration, len(inputs)
+    layout = settings.tensors, context.parameter_count
+    shares, units = [item.share for item in inputs], [item.unit for item in inputs]
+    if calibration:
+        shares, units = [*shares, calibration.share], [*units, 2.0**calibration.shift]
+    folds, bases, lengths = fold_shares(
+        shares, units, *layout, calibration.model_share if calibration else None
+    )
+    pushes, reference = folds.select_rows(slice(count)), folds.select_rows(slice(count, None))
+    losses = np.minimum([item.loss for item in inputs], MAX_MEDIAN)
+    update = AverageUpdate(
+        [item.average for item in inputs], pushes, weights, losses, settings.tracking.smoothing
+    )
+    groups = update.add_pushes(np.ones(count)), update.decayed, reference
+    folds = Folds(
+        *(np.concatenate([getattr(group, name) for group in groups]) for name in Folds._fields)
+    )
+    reported = [item.medians.energies if item.medians else () for item in inputs]
+    job_energies = job_medians.energies if job_medians else ()
+    products = compute_products(folds, bases, weights, votes, *layout, reported, job_energies)
+    norm = math.sqrt(products.squared_norms[-1]) if calibration else 0.0
+    parallel = products.cross_products * (1 / norm if norm else 0.0)
+    orthogonal = np.sqrt(np.maximum(products.squared_norms - parallel * parallel, 0))
+    unit = norm / (settings.positive_rate or 1.0)
+    whole, decayed = (
+        _Measurements(
+            parallel[rows], orthogonal[rows], folds.growths[rows], lengths[:count], unit, products
+        )
+        for rows in (slice(count), slice(count, 2 * count))
+    )
+    return update, whole, decayed
+
+
+def _predict_norms(
+    measured: _Measurements,
+    expected: _Expectations,
+    votes: Doubles,
+    reports: Sequence[WorkerMedians | None],
+) -> Doubles:
+    """Return the unexplained norm that the inputs typically have, converted to each one's weight.
+
+    A norm grows at most in proportion to the weight, and at least with its square root. The
+    conversion takes the upper bound, so inputs of a similar size predict best. Attackers can be
+    most of those, if they all choose one parent, so the median over all workers limits theirs.
+    """
+    weights, (_, norms) = expected.weights, _split_norms(measured, expected)
+    sizes = np.maximum(weights, 1)
+    ratios = sizes[:, None] / weights
+    # At the optimum all gradients cancel, so a sum of most workers is as short as that of the rest.
+    remainders = np.maximum(1 - weights / math.fsum(weights.tolist()), _TINY)
+    predictions = norms * np.maximum(ratios, np.sqrt(np.minimum(ratios / remainders, 1)))
+    for column, report in zip(predictions.T, reports, strict=True):
+        if report:
+            norm = expected.scales.min() * _compute_worker_norm(measured.products, report)
+            column.clip(norm * np.sqrt(sizes), norm * sizes, out=column)
+    similar = compute_medians(predictions, np.minimum(votes, votes[:, None]))
+    overall = compute_medians(predictions, votes)
+    return similar.clip(_MIN_OVERALL_FRACTION * overall, overall)
+
+
+@lru_cache(4096)
+def _compute_expectation(
+    roster: Roster, group: _WorkerValues, job_allowances: _WorkerValues
+) -> tuple[float, ...]:
+    """Return one input's value of each field of `_Expectations`."""
+    indexes = [index for index, weight in group if weight]
+    members = [roster.members[index] for index in indexes]
+    weights = [weight for _, weight in group if weight] or [1.0]
+    allowances = [roster.membership.get_allowance(i, dict(job_allowances)) for i in indexes]
+    scales = [member.gradient_scale for member in members]
+    # The model predicts a rate between the job's, that of similar shards, and the shard's own.
+    ranges = [(member.label_deviation, member.residual_deviation, 0.0) for member in members]
+    lengths = [scale * max(map(abs, values)) for scale, values in zip(scales, ranges, strict=True)]
+    sums = [abs(math.fsum(values)) for values in zip(*ranges, strict=True)]
+    return (
+        math.fsum(weights),
+        _compute_rms(scales, weights),
+        _compute_rms(allowances, weights),
+        math.fsum(map(max, ranges)),
+        -math.fsum(map(min, ranges)),
+        max([*sums, math.sqrt(math.fsum(length * length for length in lengths))]),
+    )
+
+
+def _compute_rms(values: list[float], weights: list[float]) -> float:
+    return math.sqrt(statistics.fmean([value * value for value in values] or [1.0], weights))

@@ -1,0 +1,36 @@
+"""The inputs that all roles of a round share."""
+
+from dataclasses import dataclass
+
+from gradmesh.protocol.consensus.roster import Roster
+from gradmesh.protocol.reduce.clip_state import ClipState
+from gradmesh.protocol.wire.entries import TERMS_PER_VERSION, EntryId
+from gradmesh.protocol.wire.plans import RoundPlan
+from gradmesh.protocol.wire.settings import ProtocolSettings
+
+
+@dataclass(frozen=True, slots=True, eq=False)
+class RoundContext:
+    """The round that follows entry `head` in `term`. It is equal on every worker, and immutable.
+
+    Attributes:
+        present_mask: The voters of `head` that are not barred. Only they get roles in a new term.
+    """
+
+    settings: ProtocolSettings
+    parameter_count: int
+    roster: Roster
+    term: int
+    head: EntryId
+    plan: RoundPlan
+    clip_state: ClipState
+    present_mask: int = 0
+
+    @property
+    def is_reconfiguring(self) -> bool:
+        """Whether the next entry is a configuration change."""
+        return self.term // TERMS_PER_VERSION != self.head.term // TERMS_PER_VERSION
+
+    @property
+    def needs_totals(self) -> bool:
+        return self.plan.needs_gradients and not self.is_reconfiguring

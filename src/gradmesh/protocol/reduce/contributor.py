@@ -1,0 +1,142 @@
+"""The role of every worker: it computes gradients at the model that the log produces.
+
+Its cursor is the one in the plan. So rows whose total no entry has are read again, and no restart
+or failover skips rows or counts them twice.
+"""
+
+import math
+import statistics
+from collections import deque
+from collections.abc import Callable, Hashable
+from functools import partial
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from gradmesh.protocol.reduce.context import RoundContext
+from gradmesh.protocol.reduce.gradients import compute_contribution
+from gradmesh.protocol.reduce.validity import is_usable_total
+from gradmesh.protocol.wire.actions import Compute
+from gradmesh.protocol.wire.learning import GradientTask, Learner, ReferenceModel
+from gradmesh.protocol.wire.pushes import Contribution
+from gradmesh.protocol.wire.settings import ProtocolSettings
+
+# A worker may compute for this much of a typical round longer than most workers do.
+_SLACK_ROUNDS = 0.1
+_DURATION_SAMPLE_COUNT = 3
+
+
+class Pace(NamedTuple):
+    """The time in which most workers compute a gradient, and that of a typical round."""
+
+    compute_seconds: float
+    round_seconds: float
+
+
+class Contributor:
+    """A slow worker uses fewer minibatches. If one is too slow, it repeats its latest total.
+
+    Attributes:
+        started_at: The start of the gradient in progress, or infinity.
+        expected_seconds: Its expected duration, or None if that is unknown.
+    """
+
+    def __init__(
+        self,
+        settings: ProtocolSettings,
+        index: int,
+        learner: Learner,
+        find_reference: Callable[[int], ReferenceModel | None],
+    ) -> None:
+        self._settings = settings
+        self._index = index
+        self._learner = learner
+        self._find_reference = find_reference
+        self._contributions: deque[Contribution] = deque(maxlen=2)
+        self._step_durations: deque[float] = deque(maxlen=_DURATION_SAMPLE_COUNT)
+        self._task_key: Hashable = None
+        self._retry_at = math.inf
+        self._is_slow = False
+        self.started_at, self.finished_at = math.inf, -math.inf
+        self.expected_seconds: float | None = None
+
+    @property
+    def is_computing(self) -> bool:
+        return self.started_at < math.inf
+
+    def discard_contributions(self) -> None:
+        """For when the defence starts or ends, and when the log loses the entries of models."""
+        self._contributions.clear()
+        self._task_key = None
+
+    def select_contribution(self, context: RoundContext) -> Contribution | None:
+        """Return the newest that the round can use."""
+        for contribution in reversed(self._contributions):
+            if is_usable_total(context, self._index, contribution.total):
+                return contribution
+        return None
+
+    def is_ready(self, context: RoundContext) -> bool:
+        """Return whether to vote now, because no better total is expected within the round."""
+        if not context.needs_totals or self._index not in context.roster.members:
+            return True
+        is_current = self._task_key == _create_task_key(context)
+        return self._is_slow or is_current != self.is_computing
+
+    def start_gradient(
+        self, context: RoundContext, pace: Pace, now: float
+    ) -> Compute[Contribution] | None:
+        """Call it only while the learner is idle, and has the model of `context`."""
+        if not context.needs_totals or self._index not in context.roster.members:
+            return None
+        key, usable, plan = (
+            _create_task_key(context),
+            self.select_contribution(context),
+            context.plan,
+        )
+        if key == self._task_key and usable and now < self._retry_at:
+            return None
+        reference = None
+        if plan.needs_validation and plan.reference_index is not None:
+            reference = self._find_reference(plan.reference_index)
+        step_count, step_index = self._plan_step_count(pace), plan.get_cursor(self._index)
+        if self._is_slow and usable:
+            # This round will have that total before the new one is complete.
+            step_index = usable.total.next_step_index
+        task = GradientTask(step_index, step_count, plan.position, plan.needs_validation, reference)
+        self._task_key, self.started_at, self.expected_seconds = key, now, None
+        if self._step_durations and not plan.needs_validation:
+            self.expected_seconds = statistics.median_high(self._step_durations) * step_count
+        run = partial(compute_contribution, self._learner, task, self._index, context)
+        return Compute("learner", run, partial(self._finish_gradient, task), step_count)
+
+    def _plan_step_count(self, pace: Pace) -> int:
+        local_steps = self._settings.local_steps
+        step_seconds = min(self._step_durations, default=0.0)
+        if not (step_seconds and pace.compute_seconds):
+            return local_steps
+        allowed_seconds = pace.compute_seconds + _SLACK_ROUNDS * max(pace)
+        self._is_slow = step_seconds > allowed_seconds
+        return max(1, min(local_steps, round(allowed_seconds / step_seconds)))
+
+    def _finish_gradient(self, task: GradientTask, result: Contribution, now: float) -> None:
+        if not task.needs_validation:
+            self._step_durations.append((now - self.started_at) / task.step_count)
+        self.started_at = self._retry_at = math.inf
+        self.finished_at = now
+        if result.total.weight:
+            step_seconds = statistics.median_low(self._step_durations or [0.0])
+            total = replace(result.total, seconds=step_seconds * self._settings.local_steps)
+            result = replace(result, total=total)
+        else:
+            # If all shards are empty, the round stays open until one has rows again.
+            self._retry_at = now + self._settings.network.liveness_timeout_seconds
+        is_repeated = not result.total.weight and result in self._contributions
+        if self._task_key is not None and not is_repeated:
+            self._contributions.append(result)
+
+
+def _create_task_key(context: RoundContext) -> Hashable:
+    plan = context.plan
+    validation = plan.needs_validation, plan.reference_index
+    return plan.model_number, plan.position, validation

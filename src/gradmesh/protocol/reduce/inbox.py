@@ -1,0 +1,148 @@
+"""The latest push of each child in one term, and the worker's own."""
+
+from collections.abc import Container
+from functools import partial
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from gradmesh.protocol.reduce.checks import SumChecker
+from gradmesh.protocol.reduce.context import RoundContext
+from gradmesh.protocol.reduce.summaries import SumHistory, attach_averages
+from gradmesh.protocol.reduce.validity import is_usable_push, list_current_votes, verify_push
+from gradmesh.protocol.wire.actions import ActionSink, Compute, Log
+from gradmesh.protocol.wire.entries import EntryId
+from gradmesh.protocol.wire.masks import create_mask
+from gradmesh.protocol.wire.pushes import Push, Vote
+from gradmesh.protocol.wire.signatures import Signer, sign_statement
+from gradmesh.protocol.wire.vectors import Vector
+
+_NO_VOTE = Vote(term=0, head=EntryId(), parent=0)
+
+
+class _Arrival(NamedTuple):
+    time: float
+    answered_mask: int
+
+
+class Inbox:
+    """A worker has *answered* once its vote for the round has a total, or the round needs none.
+
+    Attributes:
+        started_at: When this worker got the round's entry, or entered the term.
+        revision: Rises whenever the result of `list_pushes` changes.
+    """
+
+    def __init__(
+        self,
+        index: int,
+        signer: Signer,
+        context: RoundContext,
+        checker: SumChecker,
+        emit: ActionSink,
+        now: float,
+    ) -> None:
+        self._index = index
+        self.signer = signer
+        self._emit = emit
+        self._checker = checker
+        self.history = SumHistory(index)
+        self._unverified: dict[int, Push] = {}
+        self._verified: dict[int, Push] = {}
+        self._is_verifying = False
+        self._duplicate_mask = self._excluded_mask = self.revision = 0
+        self.start_round(context, now)
+
+    @property
+    def answered_at(self) -> float:
+        """When the latest answer arrived."""
+        return self._arrivals[-1].time
+
+    def start_round(self, context: RoundContext, now: float) -> None:
+        self.context, self.started_at = context, now
+        self.history.start_round(context)
+        self._verified = {i: p for i, p in self._verified.items() if is_usable_push(context, p)}
+        self._own: tuple[Vote, Vector | None] = _NO_VOTE, None
+        self._arrivals = [_Arrival(now, 0)]
+        self.voted_mask = self.answered_mask = 0
+        self.revision += 1
+
+    def record_duplicates(self, mask: int) -> None:
+        """Each duplicate costs a round, so an attacker gets only two in a term."""
+        if self.context.roster.is_defended:
+            self._excluded_mask |= mask & self._duplicate_mask
+            self._duplicate_mask |= mask
+
+    def add_own_vote(self, vote: Vote, vector: Vector | None, now: float) -> None:
+        if (vote.term, vote.head) == (self.context.term, self.context.head):
+            self._own = vote, vector
+            self._count_votes({self._index: vote}, now)
+
+    def receive_push(self, push: Push) -> None:
+        if not push.mask & self._excluded_mask:
+            self._unverified[push.sender] = push
+
+    def find_arrival(self, mask: int, count: int) -> _Arrival | None:
+        """Return the first state in which `count` of the workers in `mask` had answered."""
+        return next(
+            (a for a in self._arrivals if (a.answered_mask & mask).bit_count() >= count), None
+        )
+
+    def find_answered_workers(self, time: float) -> int:
+        return next(a.answered_mask for a in reversed(self._arrivals) if a.time <= time)
+
+    def list_pushes(self, parent: int, children: Container[int]) -> list[Push]:
+        """The first is the own one. A worker that has left may be pushing to another parent."""
+        (vote, vector), head = self._own, self.context.head
+        vote = self._checker.complete_vote(replace(vote, parent=parent))
+        envelope = sign_statement(self.signer, self._index, vote)
+        pushes = (p for i, p in self._verified.items() if p.head == head or i in children)
+        inputs = [Push(head, (envelope,), vector), *pushes]
+        is_clipping = self.context.roster.is_defended and len(inputs) > 1
+        return attach_averages(inputs, self.history.averages) if is_clipping else inputs
+
+    def list_votes(self) -> dict[int, Vote]:
+        votes = list_current_votes(self.context, list(self._verified.values()))
+        return votes | ({} if self._own[0] is _NO_VOTE else {self._index: self._own[0]})
+
+    def poll(self) -> None:
+        """A push for an entry that this worker lacks waits for it."""
+        if self._is_verifying or not self._unverified:
+            return
+        head = self.context.head
+        senders = [i for i, push in self._unverified.items() if not push.head.is_newer_than(head)]
+        pushes = [p for p in map(self._unverified.pop, senders) if is_usable_push(self.context, p)]
+        if pushes:
+            self._is_verifying = True
+            run = partial(self._find_errors, pushes, self.context)
+            self._emit(Compute("vectors", run, partial(self._finish_verification, pushes)))
+
+    def _find_errors(self, pushes: list[Push], context: RoundContext) -> dict[int, str]:
+        errors = {}
+        for push in pushes:
+            try:
+                verify_push(push, self._index, context, self.signer)
+            except ValueError as error:
+                errors[push.sender] = str(error)
+        return errors
+
+    def _finish_verification(self, pushes: list[Push], errors: dict[int, str], now: float) -> None:
+        self._is_verifying = False
+        for push in pushes:
+            if error := errors.get(push.sender):
+                self._emit(
+                    Log("invalid_message", f"worker {push.sender}: {error}", is_warning=True)
+                )
+            elif is_usable_push(self.context, push):
+                self._verified[push.sender] = push
+                self._checker.receive_push(push, self.history)
+                self._count_votes(list_current_votes(self.context, [push]), now)
+
+    def _count_votes(self, votes: dict[int, Vote], now: float) -> None:
+        needs_totals = self.context.needs_totals
+        mask = create_mask(index for index, vote in votes.items() if vote.total or not needs_totals)
+        if mask & ~self.answered_mask:
+            self.answered_mask |= mask
+            self._arrivals.append(_Arrival(now, self.answered_mask))
+        self.voted_mask |= create_mask(votes)
+        self.revision += 1

@@ -1,0 +1,227 @@
+"""The leader closes each round, has the co-signers repeat its computation, and logs the entry."""
+
+import math
+from collections import deque
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from functools import partial, reduce
+from operator import and_
+
+from gradmesh.protocol.consensus.certificates import Verifier, sign_header
+from gradmesh.protocol.consensus.log import ReplicatedLog
+from gradmesh.protocol.consensus.quorums import count_votes
+from gradmesh.protocol.overlay.links import Link, LinkTable
+from gradmesh.protocol.overlay.routes import Router
+from gradmesh.protocol.reduce.context import RoundContext
+from gradmesh.protocol.reduce.deadlines import RoundDeadline, Subtree, find_median_deadline
+from gradmesh.protocol.reduce.inbox import Inbox
+from gradmesh.protocol.reduce.proposals import (
+    ProposedEntry,
+    create_entry,
+    has_enough_totals,
+    judge_checkpoints,
+)
+from gradmesh.protocol.wire.actions import ActionSink, Compute, Log
+from gradmesh.protocol.wire.entries import Entry, SignedHeader
+from gradmesh.protocol.wire.masks import create_mask, list_indexes
+from gradmesh.protocol.wire.messages import Endorsement, Proposal, ProposalInput
+from gradmesh.protocol.wire.pushes import Push, Vote
+from gradmesh.protocol.wire.status import WaitReason
+
+# A worker counts as slow once it has been late in this many rounds in a row.
+_LATE_ROUND_COUNT = 4
+
+
+@dataclass(slots=True)
+class _ClosedRound:
+    context: RoundContext
+    pushes: list[Push]
+    result: ProposedEntry | None = None
+    signatures: dict[int, bytes] = field(default_factory=dict)
+
+
+class Leader:
+    """The role of one term.
+
+    Attributes:
+        deadline: The time at which `poll` must be called again.
+        closed_at: When it closed the current round, or infinity.
+        wait_reason: What that round is open for, and `required_mask` for which absent workers.
+    """
+
+    def __init__(
+        self,
+        inbox: Inbox,
+        log: ReplicatedLog,
+        verifier: Verifier,
+        links: LinkTable,
+        router: Router,
+        emit: ActionSink,
+        append_entry: Callable[[ProposedEntry], None],
+    ) -> None:
+        self._inbox = inbox
+        self._log = log
+        self._verifier = verifier
+        self._links = links
+        self._emit = emit
+        self._append_entry = append_entry
+        context = self._first_context = inbox.context
+        self._index = context.roster.get_leader(context.term)
+        self._router = router
+        self._cosigners = context.roster.list_cosigners(context.term)
+        self._round_deadline = RoundDeadline(inbox, links)
+        self._late_masks = deque([0], maxlen=_LATE_ROUND_COUNT)
+        self.start_round()
+
+    def start_round(self) -> None:
+        if (context := self._inbox.context).head.term != context.term:
+            self._first_context = context
+        self._round_deadline.start_round()
+        self._closed: _ClosedRound | None = None
+        self._polled_state: tuple[int, Subtree] | None = None
+        self.deadline = self.closed_at = math.inf
+        self.wait_reason: WaitReason = "gradients"
+        self.required_mask = 0
+
+    def can_certify(self, connected_mask: int) -> bool:
+        """Return whether a quorum and enough co-signers are connected."""
+        roster = self._inbox.context.roster
+        count = 1 + len(self._find_cosigner_links())
+        return roster.is_quorum(connected_mask) and count >= roster.signature_count
+
+    def find_slow_workers(self, subtree: Subtree, *, is_waiting: bool) -> int:
+        mask = reduce(and_, self._late_masks)
+        if is_waiting and self.wait_reason == "stragglers":
+            mask |= ~self._inbox.answered_mask
+        return (mask | subtree.lagging_mask) & subtree.connected_mask
+
+    def poll(self, subtree: Subtree, start_deadline: float, now: float) -> None:
+        """Required workers that may only be starting are awaited until `start_deadline`."""
+        state = self._inbox.revision + self._links.failure_count, subtree
+        if self._closed or (state == self._polled_state and now < self.deadline):
+            return
+        self._polled_state, self.deadline = state, math.inf
+        if self._inbox.context.roster.is_quorum(self._inbox.voted_mask):
+            votes = self._inbox.list_votes()
+            self.deadline = self._find_deadline(votes, subtree, start_deadline, now)
+            if now >= self.deadline:
+                self._close_round(votes, subtree, now)
+
+    def offer_proposal(self, link: Link) -> None:
+        """The leader's signature comes last, so a proposal that it drops is never certified."""
+        if (closed := self._closed) is None:
+            return
+        key = closed.context.term, closed.context.head
+        for peer in (peer for peer, k in self._find_cosigner_links().items() if k is link):
+            for ordinal, push in enumerate(closed.pushes):
+                message = ProposalInput(push, *key, ordinal, peer)
+                link.offer_message(("input", peer, ordinal), key, message)
+            if closed.result:
+                proposal = Proposal(closed.result.entry.signed, len(closed.pushes), peer)
+                link.offer_message(("proposal", peer), key, proposal)
+
+    def receive_endorsement(self, endorsement: Endorsement) -> None:
+        closed, peer = self._closed, endorsement.cosigner
+        if closed and closed.result and peer in self._cosigners:
+            signed = closed.result.entry.signed
+            if endorsement.digest == signed.id.digest:
+                self._verifier.verify_signature(signed, peer, endorsement.signature)
+                self._add_signature(closed, peer, endorsement.signature)
+
+    def _find_cosigner_links(self) -> dict[int, Link]:
+        """A co-signer without a connection of its own is reached through the tree."""
+        links = {}
+        for peer in self._cosigners:
+            direct = self._links.get_link(peer, is_dialed=False)
+            if (
+                link := direct
+                if direct in self._links.live_links
+                else self._router.find_child(peer)
+            ):
+                links[peer] = link
+        return links
+
+    def _find_deadline(
+        self, votes: dict[int, Vote], subtree: Subtree, start_deadline: float, now: float
+    ) -> float:
+        context, log = self._inbox.context, self._log
+        count = count_votes(votes, context.term, log, self._verifier.rosters)
+        self.required_mask = count.required_mask
+        if not count.is_sufficient:
+            self.wait_reason = "recovery"
+            return math.inf
+        is_restart = all(vote.is_starting for vote in votes.values())
+        awaited_mask = context.plan.required_mask | context.present_mask * is_restart
+        absent_mask = awaited_mask & context.roster.mask & ~count.waived_mask & ~create_mask(votes)
+        self._absent_mask = absent_mask * (is_restart or not log.committed_index)
+        if log.committed_index:
+            # A worker that has returned for its repair votes before it has a total.
+            absent_mask |= (
+                context.plan.required_mask & create_mask(votes) & ~self._inbox.answered_mask
+            )
+        if absent_mask and now < start_deadline:
+            self.wait_reason = "start" if self._absent_mask else "restart"
+            return start_deadline
+        self.wait_reason = "gradients"
+        if not context.needs_totals:
+            return -math.inf if self._needs_no_op(votes) else math.inf
+        if not has_enough_totals(context, {i: v.total for i, v in votes.items() if v.total}):
+            return math.inf
+        self.wait_reason = "stragglers"
+        return self._round_deadline.find_deadline(subtree, now)
+
+    def _needs_no_op(self, votes: dict[int, Vote]) -> bool:
+        """The last checkpoint must be committed, then certified, and that committed too."""
+        context, plan = self._inbox.context, self._inbox.context.plan
+        is_uncommitted = self._log.committed_index < plan.checkpoints[-1].index
+        has_verdict = judge_checkpoints(votes, context) != ((), None)
+        return context.is_reconfiguring or is_uncommitted or has_verdict or plan.is_final
+
+    def _close_round(self, votes: dict[int, Vote], subtree: Subtree, now: float) -> None:
+        inbox, context = self._inbox, self._inbox.context
+        children = self._router.children
+        closed = self._closed = _ClosedRound(context, inbox.list_pushes(self._index, children))
+        self.closed_at, self.deadline, self.wait_reason = now, math.inf, "gradients"
+        self._round_deadline.close_round(now)
+        timely_mask = inbox.find_answered_workers(find_median_deadline(inbox, inbox.answered_mask))
+        self._late_masks.append(subtree.connected_mask & ~timely_mask)
+        if self._absent_mask:
+            message = f"continuing without workers {list_indexes(self._absent_mask)}"
+            self._emit(Log("start_timeout", message, is_warning=True))
+        run = partial(create_entry, closed.pushes, context, self._select_next_term(votes))
+        self._emit(Compute("vectors", run, partial(self._finish_entry, closed)))
+        self._links.mark_due(self._find_cosigner_links().values())
+
+    def _select_next_term(self, votes: dict[int, Vote]) -> int | None:
+        """Hand over to a leader that this one can dial, and so remains connected to."""
+        context, first, links = self._inbox.context, self._first_context, self._links
+        entry_count = context.head.index + 1 - first.head.index
+        length = max(2, context.settings.network.reroute_rounds)
+        if entry_count < length or not context.needs_totals:
+            return None
+        mask = create_mask(index for index, vote in votes.items() if not vote.incarnation)
+        mask &= context.present_mask
+        terms = context.roster.list_successor_terms(context.term, first.present_mask)
+        leaders = {
+            t: context.roster.get_leader(t) for t in terms if context.roster.can_sign(t, mask)
+        }
+        return next((t for t in leaders if links.is_responsive(leaders[t], self.closed_at)), None)
+
+    def _finish_entry(self, closed: _ClosedRound, result: ProposedEntry, _: float) -> None:
+        if closed is self._closed:
+            closed.result = result
+            if result.total:
+                self._inbox.history.add_sum((), result.total.result)
+            self._links.mark_due(self._find_cosigner_links().values())
+            signature = sign_header(self._verifier.signer, result.entry.signed)
+            self._add_signature(closed, self._index, signature)
+
+    def _add_signature(self, closed: _ClosedRound, index: int, signature: bytes) -> None:
+        assert closed.result is not None
+        signature_count = closed.context.roster.signature_count
+        if len(closed.signatures) < signature_count:
+            closed.signatures[index] = signature
+            if len(closed.signatures) == signature_count:
+                entry, total = closed.result
+                signed = SignedHeader(entry.signed.content, closed.signatures)
+                self._append_entry(ProposedEntry(Entry(signed, entry.vector), total))

@@ -1,0 +1,95 @@
+"""The rules for the votes in a push, and for the pushes that can share a sum."""
+
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from gradmesh.protocol.reduce.context import RoundContext
+from gradmesh.protocol.reduce.summaries import verify_summaries
+from gradmesh.protocol.reduce.summing import check_push
+from gradmesh.protocol.wire.pushes import Push, Total, Vote
+from gradmesh.protocol.wire.signatures import Signer, decode_statement, verify_envelope
+
+
+class Selection(NamedTuple):
+    """Pushes that count no worker twice.
+
+    If they lack a worker, `duplicate_mask` has the workers that pushed through two parents.
+    """
+
+    pushes: list[Push]
+    duplicate_mask: int
+
+
+def is_usable_total(context: RoundContext, index: int, total: Total) -> bool:
+    is_member = index in context.roster.members
+    is_current = context.needs_totals and context.plan.accepts_total(index, total)
+    return is_member and is_current
+
+
+def is_usable_push(context: RoundContext, push: Push) -> bool:
+    """A single worker's push for an earlier round stands in for its next one."""
+    if push.head == context.head:
+        return True
+    total = push.votes[push.sender].total if len(push.envelopes) == 1 else None
+    return total is not None and is_usable_total(context, push.sender, total)
+
+
+def list_current_votes(context: RoundContext, pushes: Sequence[Push]) -> dict[int, Vote]:
+    return {
+        index: vote
+        for push in pushes
+        for index, vote in push.votes.items()
+        if vote.head == context.head and vote.term == context.term
+    }
+
+
+def verify_push(push: Push, parent: int, context: RoundContext, signer: Signer) -> None:
+    """Raise ValueError unless the push of a child of `parent` may count in the round.
+
+    A vote of term 0 is none. It lets an aggregator forward a sum while its own disk is busy.
+    """
+    membership, parents = context.roster.membership, {parent}
+    is_conflict = len(push.votes) < len(push.envelopes)
+    for envelope in push.envelopes:
+        index = envelope.index
+        vote = decode_statement(envelope.content, Vote) if is_conflict else push.votes[index]
+        if index not in membership.members and index not in membership.former_members:
+            raise ValueError(f"a push has a vote of worker {index}, which is no member")
+        if vote.term != context.term and (vote.term or vote.total):
+            raise ValueError(f"the vote of worker {index} is for another term")
+        if vote.head.is_newer_than(context.head):
+            raise ValueError(f"the vote of worker {index} is for a later entry than its push")
+        if vote.total and not is_usable_total(context, index, vote.total):
+            raise ValueError(f"the total of worker {index} is not valid in this round")
+        if vote.parent not in parents:
+            raise ValueError(f"worker {index} did not push to any worker before it in the push")
+        if context.roster.is_defended:
+            verify_envelope(signer, envelope, Vote)
+        parents.discard(parent if envelope is push.envelopes[0] else -1)
+        parents.add(index)
+    if is_conflict and not _find_duplicates([push]):
+        raise ValueError("a push has one vote twice")
+    if not is_conflict:
+        check_push(push, context)
+        verify_summaries(push, signer)
+
+
+def select_pushes(pushes: Sequence[Push]) -> Selection:
+    """The first push is the caller's own. Larger ones have precedence."""
+    selected, mask, is_complete = [], 0, True
+    for push in [pushes[0], *sorted(pushes[1:], key=lambda x: (-len(x.envelopes), x.sender))]:
+        if push.mask & mask or len(push.votes) < len(push.envelopes):
+            is_complete &= not push.mask & ~mask
+        else:
+            selected.append(push)
+            mask |= push.mask
+    return Selection(selected, 0 if is_complete else _find_duplicates(pushes))
+
+
+def _find_duplicates(pushes: Sequence[Push]) -> int:
+    parents: dict[int, int] = {}
+    mask = 0
+    for envelope in (envelope for push in pushes for envelope in push.envelopes):
+        parent = decode_statement(envelope.content, Vote).parent
+        mask |= (parents.setdefault(envelope.index, parent) != parent) << envelope.index
+    return mask

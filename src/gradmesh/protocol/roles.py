@@ -1,0 +1,146 @@
+"""A worker's roles in one term, and what it tells its neighbors about them."""
+
+import math
+from collections.abc import Callable
+
+from gradmesh.protocol.consensus.certificates import Verifier
+from gradmesh.protocol.consensus.log import ReplicatedLog
+from gradmesh.protocol.consensus.terms import Election
+from gradmesh.protocol.overlay.links import Link, LinkTable
+from gradmesh.protocol.overlay.routes import Router
+from gradmesh.protocol.overlay.timeouts import Timeouts
+from gradmesh.protocol.overlay.watchdog import Watchdog
+from gradmesh.protocol.reduce.aggregator import Aggregator
+from gradmesh.protocol.reduce.checks import SumChecker
+from gradmesh.protocol.reduce.context import RoundContext
+from gradmesh.protocol.reduce.cosigner import Cosigner
+from gradmesh.protocol.reduce.deadlines import Subtree
+from gradmesh.protocol.reduce.inbox import Inbox
+from gradmesh.protocol.reduce.leader import Leader
+from gradmesh.protocol.reduce.proposals import ProposedEntry
+from gradmesh.protocol.reduce.relay import ProposalRelay
+from gradmesh.protocol.wire.actions import ActionSink
+from gradmesh.protocol.wire.masks import create_mask, list_indexes
+from gradmesh.protocol.wire.messages import (
+    Endorsement,
+    PrematureMessageError,
+    Proposal,
+    ProposalInput,
+    Submission,
+)
+
+
+class TermRoles:
+    """Every worker aggregates, unless it leads. A leader that has resigned has no path."""
+
+    def __init__(
+        self,
+        index: int,
+        context: RoundContext,
+        election: Election,
+        log: ReplicatedLog,
+        verifier: Verifier,
+        links: LinkTable,
+        timeouts: Timeouts,
+        checker: SumChecker,
+        emit: ActionSink,
+        append_entry: Callable[[ProposedEntry], None] | None,
+        now: float,
+    ) -> None:
+        """`append_entry` is None unless this worker leads the term."""
+        self._index = index
+        self._links = links
+        self.term, roster, network = context.term, context.roster, context.settings.network
+        self.router = Router(index, self.term, roster, context.present_mask, links)
+        self._avoid_barred_workers(context)
+        self.watchdog = Watchdog(index, election, self.router, timeouts, network, now)
+        self.inbox = Inbox(index, verifier.signer, context, checker, emit, now)
+        self.aggregator = Aggregator(self.inbox, self.router, emit)
+        cosigners = roster.list_cosigners(self.term)
+        self._relay = ProposalRelay(cosigners, self.router, links)
+        self.leader: Leader | None = None
+        self.cosigner: Cosigner | None = None
+        if append_entry:
+            self.leader = Leader(self.inbox, log, verifier, links, self.router, emit, append_entry)
+            self.router.is_leading = True
+        elif self.term and index in cosigners:
+            self.cosigner = Cosigner(index, context, log, verifier, links, emit)
+        # The workers that started the term count as connected while they dial their new parents.
+        requests = election.certificate.view_changes if election.certified_term == self.term else ()
+        self._dialing_mask = create_mask(item.index for item in requests) or context.present_mask
+        self._dialing_until = now + network.link_timeout_seconds
+        self._dialing_limit = now + network.liveness_timeout_seconds
+
+    @property
+    def deadline(self) -> float:
+        return (self.leader or self.aggregator).deadline
+
+    @property
+    def has_closed_round(self) -> bool:
+        """Whether co-signers may have signed its next entry, which then fixes that one's parent."""
+        return self.leader is not None and self.leader.closed_at < math.inf
+
+    def start_round(self, context: RoundContext, now: float) -> None:
+        self.inbox.start_round(context, now)
+        self._avoid_barred_workers(context)
+        if self.leader:
+            self.leader.start_round()
+
+    def resign_leadership(self) -> None:
+        if self.leader:
+            self.leader.start_round()
+        self.leader, self.router.is_leading = None, False
+
+    def receive_message(self, link: Link, message: Submission | Proposal | Endorsement) -> None:
+        if isinstance(message, Endorsement):
+            if self.leader:
+                self.leader.receive_endorsement(message)
+            else:
+                self._relay.receive_message(link, message)
+        elif isinstance(message, Proposal | ProposalInput):
+            term = message.header.header.term if isinstance(message, Proposal) else message.term
+            if not self._is_current(term):
+                return
+            if message.cosigner != self._index:
+                self._relay.receive_message(link, message)
+            elif self.cosigner:
+                self.cosigner.receive_message(link, message, self.router.parent)
+        elif (push := message.push).sender != link.peer:
+            raise ValueError(f"its push begins with the vote of worker {push.sender}")
+        elif self._is_current(max(vote.term for vote in push.votes.values())):
+            self.inbox.receive_push(push)
+
+    def poll(self, subtree: Subtree, start_deadline: float, now: float) -> None:
+        self.inbox.poll()
+        if self.leader:
+            self._dialing_mask &= ~self.inbox.voted_mask if now < self._dialing_until else 0
+            if (
+                self._dialing_mask & subtree.connected_mask
+                and self.inbox.context.head.term < self.term
+            ):
+                # That worker may not have left its previous parent yet.
+                self._dialing_until = min(now + self._links.timeout_seconds, self._dialing_limit)
+            subtree = subtree._replace(connected_mask=subtree.connected_mask | self._dialing_mask)
+            self.leader.poll(subtree, start_deadline, now)
+        else:
+            self.aggregator.poll(subtree, now)
+        if self.cosigner:
+            self.cosigner.poll(self.inbox.context)
+
+    def offer_messages(self, link: Link) -> None:
+        if self.leader:
+            self.leader.offer_proposal(link)
+        elif link is self.router.parent:
+            self.aggregator.offer_push(link)
+        if self.cosigner:
+            self.cosigner.offer_endorsement(link)
+        self._relay.offer_messages(link)
+
+    def _avoid_barred_workers(self, context: RoundContext) -> None:
+        mask = context.clip_state.barred_mask & ~(1 << context.roster.get_leader(self.term))
+        self.router.suspects.update(list_indexes(mask))
+
+    def _is_current(self, term: int) -> bool:
+        if term > self.term:
+            raise PrematureMessageError
+        return term == self.term

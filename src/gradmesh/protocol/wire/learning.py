@@ -1,0 +1,127 @@
+"""What the core needs from a model and its optimizer.
+
+Every worker has one `Learner`, and applies the same steps to it. All calls come from the queue
+"learner", one at a time, and may block.
+"""
+
+from collections.abc import Callable, Mapping, Sequence
+from dataclasses import dataclass, field
+from typing import Protocol
+
+from gradmesh.arrays import Buffer, FloatVector
+from gradmesh.protocol.wire.entries import Hyperparameters, Validation
+
+
+@dataclass(frozen=True, slots=True)
+class ReferenceModel:
+    """The parameters of an earlier checkpoint. Equal digests mean equal parameters."""
+
+    digest: bytes
+    read_parameters: Callable[[], FloatVector]
+
+
+@dataclass(frozen=True, slots=True)
+class GradientTask:
+    """Asks for the mean gradient of `step_count` minibatches at the learner's current model.
+
+    Attributes:
+        step_index: The cursor before the first minibatch. It advances only when an entry has the
+            gradient, so the same cursor can be requested again, also without a step in between.
+        position: The number of steps of the schedule that the model has taken.
+        needs_validation: Whether to evaluate the model, and `reference`, on the validation rows.
+        has_zero_labels: Whether every row counts as having the label 0.
+    """
+
+    step_index: int
+    step_count: int
+    position: int
+    needs_validation: bool = False
+    reference: ReferenceModel | None = None
+    has_zero_labels: bool = False
+
+
+@dataclass(frozen=True, slots=True)
+class Gradient:
+    """The result of a `GradientTask`.
+
+    Attributes:
+        values: The mean gradient, which the receiver overwrites and keeps. None without rows.
+        next_step_index: The cursor after the minibatches that were consumed.
+        weight: The worker's weight in the objective. It is not part of `values`.
+        rate: The learning rate of the step at the task's position, in any constant unit.
+        usage: Bits that mark the tensors and rows that have a gradient, or empty if all have one.
+        rejected_file_count: The files of the shard that the worker cannot use.
+        buffer_slices: The parts of the model that no optimizer trains, and that are no growth.
+        has_expired_rows: Whether the shard has lost files since the previous cursor, so that
+            earlier steps cannot be repeated.
+    """
+
+    values: FloatVector | None
+    loss: float
+    next_step_index: int
+    weight: float = 1.0
+    rate: float = 1.0
+    validation: Validation | None = None
+    usage: bytes = b""
+    hyperparameters: Hyperparameters | None = None
+    rejected_file_count: int = 0
+    has_expired_rows: bool = False
+    buffer_slices: Sequence[slice] = ()
+
+
+@dataclass(frozen=True, slots=True)
+class Step:
+    """One step of the optimizer. All but `step_index` is equal on every worker.
+
+    Attributes:
+        gradient: The weighted mean over the contributors. The learner may overwrite and keep it.
+        position: That of the model before the step. It is below the job's rounds, and can be lower
+            than the previous step's if the job was extended.
+        step_index: This worker's cursor before the step.
+        usage: The bitwise OR of the contributors' `Gradient.usage`.
+        owner_factors: For each worker that is absent (0) or repays a debt (above 1), the factor for
+            the step of the table rows that only its shard has. A learner may ignore it.
+    """
+
+    gradient: FloatVector
+    position: int
+    step_index: int
+    usage: bytes = b""
+    hyperparameters: Hyperparameters | None = None
+    owner_factors: Mapping[int, float] = field(default_factory=dict)
+
+
+@dataclass(frozen=True, slots=True)
+class LearnerState:
+    """A copy of everything that later steps depend on. Equal states must have equal bytes.
+
+    Attributes:
+        parameters: The model, which a reader without the learner's code can export.
+        optimizer_parts: The rest. `load_state` gets their concatenation as one part.
+        is_exact: False if the learner knows that it may differ from other workers. It then takes
+            no part in certifying this checkpoint, and loads the certified one if that differs.
+    """
+
+    parameters: FloatVector
+    optimizer_parts: Sequence[Buffer] = ()
+    is_exact: bool = True
+
+
+class Learner(Protocol):
+    """A model, its optimizer and a shard. A new one has the job's initial state."""
+
+    def compute_gradient(self, task: GradientTask) -> Gradient: ...
+
+    def apply_step(self, step: Step) -> None:
+        """Raise DivergenceError if the model would become non-finite."""
+        ...
+
+    def get_parameters(self) -> FloatVector:
+        """Return the model, for reading until the next call of another method."""
+        ...
+
+    def save_state(self) -> LearnerState: ...
+
+    def load_state(self, state: LearnerState) -> None:
+        """Continue from any worker's `save_state`. The arrays of `state` are read-only."""
+        ...

@@ -1,0 +1,105 @@
+"""The settings that every worker of a job must share. docs/configuration.md describes each."""
+
+from typing import Annotated, Literal
+
+from msgspec import Meta, Struct, field
+
+Counter = Annotated[int, Meta(ge=0, lt=2**31)]
+Count = Annotated[int, Meta(ge=0, lt=2**62)]
+Unsigned = Annotated[int, Meta(ge=0)]
+Quantity = Annotated[float, Meta(ge=0, le=1e15)]
+PositiveInt = Annotated[int, Meta(ge=1, le=1_000_000_000)]
+Seconds = Annotated[float, Meta(ge=0, le=10_000_000)]
+MAX_ALLOWANCE = 1e6
+# Without a shift, the totals of the largest possible job then have a sum that fits in 64 bits.
+MAX_GRADIENT_VALUE = 2.0**15 - 1
+# A checksum has 64 bits, so with a larger shift it would not cover a total's largest values.
+MAX_TOTAL_SHIFT = 20
+
+
+class NetworkConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """The [network] table of a job."""
+
+    reroute_rounds: PositiveInt = 60
+    outbound_only: tuple[Annotated[int, Meta(ge=0)], ...] = ()
+    liveness_timeout_seconds: Annotated[float, Meta(ge=0.01, le=3600)] = 2.0
+    start_timeout_seconds: Seconds = 20.0
+    linger_seconds: Seconds = 30.0
+
+    @property
+    def link_timeout_seconds(self) -> float:
+        """The silence that breaks a link of the trees. The other half is for the failover."""
+        return self.liveness_timeout_seconds / 2
+
+
+class TrackingConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """The [tracking] table of a job."""
+
+    smoothing: Annotated[float, Meta(ge=0, lt=1)] = 0.9
+    share_bits: Literal[4, 8, 16, 64] = 16
+
+
+class InfluenceConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """The [influence] table of a job."""
+
+    enabled: bool = True
+    limit: Annotated[float, Meta(ge=1, le=1000)] = 3.0
+    allowances: dict[
+        Annotated[int, Meta(ge=0)], Annotated[float, Meta(ge=1, le=MAX_ALLOWANCE)]
+    ] = {}
+
+
+class TensorProfile(Struct, frozen=True, cache_hash=True):
+    """One tensor of the model as a matrix, for the clip's norm.
+
+    Attributes:
+        frequency: The fraction of the data that gives a row a gradient. A bias on a row harms in
+            inverse proportion to it.
+        row_frequencies: Each row with another frequency, and that frequency.
+    """
+
+    row_count: int
+    width: int
+    is_table: bool = False
+    frequency: float = 1.0
+    row_frequencies: tuple[tuple[int, float], ...] = ()
+
+
+class ProtocolSettings(Struct, frozen=True, kw_only=True):
+    """Everything that the protocol reads from a job.
+
+    Attributes:
+        validation_rounds: The rounds between two validations, or 0 for a job that runs in full.
+        validation_warmup_rounds: A version up to this position needs more evidence to stay best.
+        validation_tolerance: The rise of the weighted sum of validation losses that is noise.
+        tensors: The parts of the model, in order. Without any, the clip's norm is Euclidean.
+        positive_rate: The job's label rate, or 0 if its `Learner` cannot replace labels.
+        runs_all_rounds: Validation selects the result, but skips no round that a fault may name.
+        has_unbounded_gradients: Whether the user's loss or raw features set their scale.
+        max_total_age: The most steps by which a slow worker's gradient may be late.
+        rate_factors: The learning rate in equal parts of the schedule, as a fraction of the peak.
+            Without any, repairs expect a linear decay.
+        has_row_owners: Whether the learners apply `Step.owner_factors`.
+    """
+
+    rounds: int
+    local_steps: int = 1
+    validation_rounds: int = 0
+    validation_warmup_rounds: int = 0
+    validation_tolerance: float = 0.0
+    tensors: tuple[TensorProfile, ...] = ()
+    positive_rate: float = 0.0
+    runs_all_rounds: bool = False
+    has_unbounded_gradients: bool = False
+    max_total_age: int = 4
+    rate_factors: tuple[float, ...] = ()
+    has_row_owners: bool = False
+    seed: int = 0
+    network: NetworkConfig = field(default_factory=NetworkConfig)
+    tracking: TrackingConfig = field(default_factory=TrackingConfig)
+    influence: InfluenceConfig = field(default_factory=InfluenceConfig)
+
+    @property
+    def max_gradient_value(self) -> float:
+        """A built-in model with standardized features has diverged long before a shift."""
+        return MAX_GRADIENT_VALUE * (1 << MAX_TOTAL_SHIFT if self.has_unbounded_gradients else 1)

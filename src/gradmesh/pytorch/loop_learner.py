@@ -1,0 +1,274 @@
+"""The learner of a `MeshOptimizer`, which decides when the program's loop runs.
+
+A body is what the loop does between two rounds: the code after `step`, and then the code before the
+next one. A checkpoint lacks the loop's own variables, apart from `loop_state`. So after a restart,
+a skipped edit or a move to an earlier round, the loop first runs probes: bodies whose effects are
+discarded. They let those variables catch up with `round`, and show whether the edits follow it.
+journal/replicated-optimizer.md has the alternatives.
+"""
+
+from collections.abc import Generator
+from itertools import takewhile
+from typing import NamedTuple, TypeVar
+
+from gradmesh.errors import InputError
+from gradmesh.migration.pytorch_state import complete_edits, has_incomplete_edits
+from gradmesh.protocol import Gradient, GradientTask, LearnerState, Step
+from gradmesh.training.pytorch.replica import Replica
+from gradmesh.training.pytorch.schedule import (
+    MAX_EDIT_COUNT,
+    LastEdit,
+    Settings,
+    apply_difference,
+    compute_difference,
+)
+
+# The first body lacks the code after `step`, so a new process needs two to catch up.
+_CATCH_UP_COUNT = 2
+_MAX_PROBE_COUNT = 10
+_DIFFERENT_RUNS = "two runs of round {} make different edits"
+
+
+class Body(NamedTuple):
+    position: int
+    step_index: int
+    step_count: int
+
+
+class BodyResult(NamedTuple):
+    """What the loop has done so far.
+
+    Attributes:
+        reads_round: Whether it has read `round`.
+        may_edit_after_step: Whether it has done so after `step`, and loops until the job ends.
+    """
+
+    loss: float
+    next_step_index: int
+    is_loader_empty: bool = False
+    reads_round: bool = True
+    may_edit_after_step: bool = False
+
+
+class _Outcome(NamedTuple):
+    result: BodyResult
+    edits: Settings
+    has_written: bool
+
+
+_Result = TypeVar("_Result")
+# Yields each body that the loop must run.
+LoopCall = Generator[Body, BodyResult, _Result]
+
+
+class LoopLearner:
+    """A `Learner` for the loop's thread. The methods that may need a body are generators.
+
+    Args:
+        has_loop_state: Whether the program has declared its variables, which waives the checks.
+        is_first_start: Whether the program cannot have loaded a checkpoint of this job.
+    """
+
+    def __init__(
+        self,
+        replica: Replica,
+        weight: float,
+        local_steps: int,
+        *,
+        has_loop_state: bool,
+        is_first_start: bool,
+    ) -> None:
+        self._replica, self._schedule = replica, replica.schedule
+        self._weight, self._local_steps = weight, local_steps
+        self._has_loop_state, self._is_first_start = has_loop_state, is_first_start
+        self.get_parameters, self.save_state = replica.get_parameters, replica.save_state
+        # The positions from this process's first round to its highest one, and its latest round.
+        self._positions = range(0)
+        self._position = 0
+        self._outcome = _Outcome(BodyResult(0.0, 0), {}, has_written=False)
+        self._is_first_round = True
+        # The cursor of `_outcome`, until the next step or load.
+        self._step_index: int | None = None
+        self._seen_settings = self._caught_up_settings = replica.program.current
+        # A loop that records an edit in its own variable does not make it again.
+        self._future_edits: dict[int, Settings] = {}
+
+    def compute_gradient(self, task: GradientTask) -> LoopCall[Gradient]:
+        if (task.position, task.step_index) != (self._position, self._step_index):
+            # Fewer iterations could change what such a loop does.
+            has_effects = self._outcome.edits or self._replica.has_ever_written
+            step_count = self._local_steps if has_effects else task.step_count
+            body = Body(task.position, task.step_index, step_count)
+            yield from self._run_round(body, has_writes=self._replica.has_ever_written)
+        (loss, next_step_index, *_, may_edit), edits, _ = self._outcome
+        flags = {"is_first": self._is_first_round, "may_edit_after_step": may_edit}
+        return self._replica.create_gradient(edits, loss, next_step_index, self._weight, **flags)
+
+    def apply_step(self, step: Step) -> LoopCall[None]:
+        if self._replica.needs_body(step):
+            body = Body(step.position, step.step_index, self._local_steps)
+            yield from self._run_round(body, has_writes=True)
+        self._retain_edits(self._schedule.edits, step.position)
+        self._replica.apply_step(step)
+        self._future_edits.pop(step.position, None)
+        self._step_index = None
+
+    def load_state(self, state: LearnerState) -> LoopCall[None]:
+        edits, initial, self._step_index = self._schedule.edits, self._schedule.initial, None
+        self._replica.load_state(state)
+        if has_incomplete_edits(state):
+            for _ in range(_CATCH_UP_COUNT * (not self._positions)):
+                body = Body(self._schedule.position - 1, 0, self._local_steps)
+                self._outcome = yield from self._run_body(body, self._seen_settings)
+                self._caught_up_settings = self._seen_settings
+            self._replica.load_state(complete_edits(state, initial, self._caught_up_settings))
+            self._replica.is_exact = not self._outcome.result.is_loader_empty
+        self._retain_edits(edits, self._schedule.position)
+        if self._is_first_start and not self._replica.step_count:
+            for key in compute_difference(initial, expected := self._schedule.initial):
+                raise InputError(
+                    f"{key} starts as {initial.get(key)} here and as {expected.get(key)} in the "
+                    "job; use the same optimizer and scheduler arguments on every worker"
+                )
+
+    def _retain_edits(self, edits: dict[int, Settings], position: int) -> None:
+        if next(reversed(edits), -1) >= position:
+            self._future_edits |= {key: item for key, item in edits.items() if key >= position}
+
+    def _has_skipped_edit(self) -> bool:
+        """A loop that edits an item in every round needs no probe for that."""
+        skipped = takewhile(
+            lambda item: item[0] > self._position, reversed(self._schedule.edits.items())
+        )
+        return any(edits.keys() - self._outcome.edits.keys() for _, edits in skipped)
+
+    def _knows_all_edits(self) -> bool:
+        """Otherwise the job may have merged an edit into a later one."""
+        return len(self._schedule.edits) + len(self._future_edits) < MAX_EDIT_COUNT // 2
+
+    def _run_round(self, body: Body, *, has_writes: bool) -> LoopCall[None]:
+        position, schedule, self._is_first_round = (
+            body.position,
+            self._schedule,
+            not self._positions,
+        )
+        self._retain_edits(schedule.edits, position)
+        has_history = schedule.edits or self._future_edits or has_writes
+        is_restart = self._is_first_round and position > 0
+        has_jumped = is_restart or position < self._position or self._has_skipped_edit()
+        if has_history and has_jumped and not self._outcome.result.is_loader_empty:
+            snapshot = self._replica.save_state()
+            yield from self._run_probes(body)
+            self._replica.load_state(snapshot)
+        settings = schedule.get_settings(position)
+        if is_restart and not has_history:
+            outcome = yield from self._run_first_body(body, settings)
+        else:
+            outcome = yield from self._run_body(body, settings)
+        if outcome.edits and not (self._has_loop_state or self._is_first_round):
+            yield from self._check_new_edit(body, settings, outcome)
+        known_edits = self._future_edits.get(position, {})
+        if omitted := {key: known_edits[key] for key in known_edits.keys() - outcome.edits.keys()}:
+            outcome = yield from self._run_body(body, apply_difference(settings, omitted))
+            if outcome.edits.keys() & omitted and self._knows_all_edits():
+                raise _create_counter_error(_DIFFERENT_RUNS.format(position), omitted)
+        if edits := compute_difference(settings, self._seen_settings):
+            self._future_edits[position] = edits
+        self._outcome, self._step_index = outcome._replace(edits=edits), body.step_index
+        start = self._positions.start if self._positions else position
+        self._positions = range(start, max(self._positions.stop, position + 1))
+        self._position = position
+
+    def _run_body(self, body: Body, settings: Settings) -> LoopCall[_Outcome]:
+        self._replica.start_body(settings)
+        result = yield body
+        has_written = self._replica.finish_body()
+        self._seen_settings = self._replica.program.current
+        edits = compute_difference(settings, self._seen_settings)
+        if any(key.startswith("scheduler/") and key.endswith("/last_epoch") for key in edits):
+            raise InputError(
+                "the loop called scheduler.step(), but MeshOptimizer steps that scheduler once a "
+                "round; remove the call, and any scheduler.load_state_dict() after its constructor"
+            )
+        return _Outcome(result, edits, has_written)
+
+    def _run_first_body(self, body: Body, settings: Settings) -> LoopCall[_Outcome]:
+        """Restart a loop that has changed nothing so far, but may do so in this round.
+
+        The first body may load the program's own checkpoint, and lacks the code after `step`. A
+        second one would make a loop with a fixed number of iterations end before the job.
+        """
+        snapshot = self._replica.save_state()
+        first = yield from self._run_body(body, settings)
+        may_edit_after_step = self._replica.may_edit_after_step or body.position == 1
+        if not first.has_written and (first.edits or not may_edit_after_step):
+            return first
+        self._replica.load_state(snapshot)
+        return (yield from self._run_body(body, settings))
+
+    def _run_probes(self, body: Body) -> LoopCall[None]:
+        previous = body._replace(position=max(body.position - 1, 0))
+        last_edit = self._schedule.last_edit
+        is_checked = not self._has_loop_state
+        if is_checked and self._is_first_round and last_edit and last_edit.position:
+            yield from self._repeat_last_edit(body, last_edit)
+        elif is_checked and body.position < self._position:
+            settings = self._schedule.get_settings(body.position)
+            yield from self._run_body(previous, settings)
+            yield from self._repeat_body(previous, settings, 2)
+        elif self._is_first_round:
+            yield from self._run_body(previous, self._seen_settings)
+        yield from self._run_body(previous, self._seen_settings)
+
+    def _repeat_last_edit(self, body: Body, last_edit: LastEdit) -> LoopCall[None]:
+        """A new process whose edits follow `round` makes one in the round in which the job did."""
+        position, replaced = last_edit
+        previous, edits = (
+            body._replace(position=position - 1),
+            self._schedule.edits.get(position, {}),
+        )
+        for _ in range(_CATCH_UP_COUNT):
+            result, early_edits, _ = yield from self._run_body(previous, self._seen_settings)
+        if result.is_loader_empty:
+            return
+        if early_edits and min(self._schedule.edits) == position:
+            raise _create_counter_error(f"the restarted loop edits before round {position}", edits)
+        settings = apply_difference(self._schedule.get_settings(self._schedule.position), replaced)
+        # A counter would take the last probe for the round `index`, so that must have no edit.
+        indexes = range(_CATCH_UP_COUNT + 2, _MAX_PROBE_COUNT - 1)
+        index = min(indexes, key=self._schedule.edits.__contains__)
+        previous_edits = yield from self._repeat_body(previous, settings, index - _CATCH_UP_COUNT)
+        outcome = yield from self._run_body(body._replace(position=position), settings)
+        has_edits = apply_difference(self._seen_settings, edits) == self._seen_settings
+        if outcome.edits == previous_edits and not has_edits:
+            raise _create_counter_error(
+                f"the restarted loop lacks the edit of round {position}", edits
+            )
+
+    def _repeat_body(self, body: Body, settings: Settings, count: int) -> LoopCall[Settings]:
+        _, expected, _ = yield from self._run_body(body, settings)
+        for _ in range(count - 1):
+            if (edits := (yield from self._run_body(body, settings)).edits) != expected:
+                raise _create_counter_error(_DIFFERENT_RUNS.format(body.position), edits | expected)
+        return expected
+
+    def _check_new_edit(self, body: Body, settings: Settings, outcome: _Outcome) -> LoopCall[None]:
+        position, schedule = body.position, self._schedule
+        is_new = position in self._positions[:-1] and position not in self._future_edits
+        if is_new and self._knows_all_edits():
+            raise _create_counter_error(
+                f"a repeat of round {position} has a new edit", outcome.edits
+            )
+        if self._positions.start and not (schedule.last_edit or outcome.result.reads_round):
+            repeated = yield from self._run_body(body, settings)
+            if repeated.edits != outcome.edits:
+                raise _create_counter_error(_DIFFERENT_RUNS.format(position), outcome.edits)
+
+
+def _create_counter_error(problem: str, edits: Settings) -> InputError:
+    names = ", ".join(sorted({key.rpartition("/")[-1] for key in edits}))
+    return InputError(
+        f"{problem} ({names}); compute edits from optimizer.round and not from the loop's own "
+        "counter, or keep that counter, or a scheduler that the loop steps, in loop_state. If you "
+        "have removed the edit from the program, pass loop_state={}"
+    )

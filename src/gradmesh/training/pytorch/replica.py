@@ -1,0 +1,364 @@
+"""One worker's copy of a module, with the program's real optimizers, schedulers and hooks.
+
+A round has a body, in which the program computes its gradients, and then a step. Whatever else a
+body changes either travels in a `Report`, or is a write that every worker makes itself.
+
+`LearnerState.parameters` has the tensors of `FlatModule`. `optimizer_parts` is the result of
+`encode_content` for these keys, with values as `serialization` packs them:
+
+    format_version, step_count, stepped_indexes, tolerances, has_written, has_ever_written,
+    may_edit_after_step                                                          (`Replica`)
+    position, scheduler_types, initial_settings, settings, edits, last_edit      (`Schedule`)
+    optimizer_types, states, extras, attributes, medians                         (`OptimizerState`)
+    integer_buffers                                                              (`SharedBuffers`)
+
+If the job uses gradmesh's own optimizer, the state of that follows, and may also stand alone.
+
+A missing key has the program's initial value. Without `initial_settings`, the schedulers are
+stepped up to `position`, and `settings` has only what the optimizers have changed.
+"""
+
+import math
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
+from dataclasses import replace
+from typing import Any
+
+import torch
+from msgspec import Struct
+from msgspec.structs import astuple
+from torch.optim import Optimizer
+from torch.optim.lr_scheduler import LRScheduler
+
+from gradmesh.arrays import FloatVector
+from gradmesh.errors import InputError
+from gradmesh.protocol import Gradient, LearnerState, Step
+from gradmesh.training.pytorch.buffer_averaging import SharedBuffers
+from gradmesh.training.pytorch.flat_module import FlatModule
+from gradmesh.training.pytorch.gradients import (
+    GradientSum,
+    UsedRows,
+    clip_gradients,
+    convert_gradient,
+    find_sparse_parameters,
+)
+from gradmesh.training.pytorch.optimizer_state import OptimizerState, find_wrapped_objects
+from gradmesh.training.pytorch.parameter_checks import ParameterChecks
+from gradmesh.training.pytorch.schedule import ProgramSettings, Schedule, Settings
+from gradmesh.training.pytorch.serialization import (
+    decode_content,
+    encode_content,
+    extract_numbers,
+    insert_numbers,
+)
+
+FORMAT_VERSION = 2
+_DEFAULT_CONTENT: dict[str, Any] = {
+    "format_version": FORMAT_VERSION,
+    **dict.fromkeys(["step_count", "position", "tolerances"], 0),
+    **dict.fromkeys(["has_written", "has_ever_written", "may_edit_after_step"], False),
+    **dict.fromkeys(["scheduler_types", "optimizer_types", "initial_settings", "last_edit"]),
+    **{name: [] for name in ("stepped_indexes", "edits", "states", "extras")},
+    **{name: {} for name in ("settings", "attributes", "medians", "integer_buffers")},
+}
+
+
+class Report(Struct, frozen=True):
+    """What a body has done apart from its gradient. An entry has the workers' median.
+
+    Attributes:
+        step_count: The steps before it, which identify the report of a stale total.
+        rates: The learning rate of each group, after `edits`.
+        has_written: 1 if it changed a parameter or the optimizer's state.
+        is_first: 1 if it is the first body of its process, which includes the program's setup.
+        may_edit_after_step: 1 if the code after `step` may depend on the round.
+        numbers: The result of `OptimizerState.report_numbers`.
+        remainders: Those of `SharedBuffers.encode_changes`.
+        frozen_indexes: The result of `GradientSum.list_frozen_indexes`.
+    """
+
+    step_count: int
+    edits: Settings = {}
+    rates: list[float] = []
+    has_written: int = 0
+    is_first: int = 0
+    may_edit_after_step: int = 0
+    hook_count: int = 0
+    numbers: dict[str, tuple[float, int]] = {}
+    remainders: dict[str, list[float]] = {}
+    frozen_indexes: list[int] = []
+
+
+class Replica:
+    """All of a `Learner` but the bodies. Each runs between `start_body` and `finish_body`.
+
+    Attributes:
+        is_exact: False from a step that lacked a necessary body until the next load.
+        has_ever_written: Whether the report of any step had `has_written`.
+        may_edit_after_step: That of the last step's report.
+    """
+
+    def __init__(
+        self,
+        flat_module: FlatModule,
+        optimizers: Sequence[Optimizer],
+        schedulers: Sequence[LRScheduler],
+        round_count: int,
+        scheduler_rounds: int = 1,
+        max_gradient_norm: float | None = None,
+        loop_state: dict[str, Any] | None = None,
+    ) -> None:
+        flat_module.check_optimizers(optimizers)
+        self.flat_module, self.optimizers = flat_module, optimizers
+        self.gradient_sum = GradientSum(flat_module)
+        loop_state = {} if loop_state is None else loop_state
+        self.program = ProgramSettings(flat_module.parameters, optimizers, schedulers, loop_state)
+        self.schedule = Schedule(self.program, schedulers, round_count, scheduler_rounds)
+        self._all_optimizers = find_wrapped_objects(optimizers, Optimizer)
+        self._optimizer_state = OptimizerState(optimizers, flat_module.parameters)
+        self._buffers = SharedBuffers(flat_module)
+        self._checks = ParameterChecks(flat_module)
+        self._max_gradient_norm = max_gradient_norm
+        self.step_count = 0
+        self.is_exact = True
+        self.has_ever_written = self.may_edit_after_step = self._has_written = False
+        self._hook_count, self._has_jumped = 0, False
+        self._own_report: Report | None = None
+        self._record_state({})
+
+    def start_body(self, settings: Settings) -> None:
+        # A second body must not repeat the writes of the first.
+        self._snapshot = self.save_state() if self._has_written else None
+        self.program.write_values(settings)
+        self.gradient_sum.clear_sum()
+
+    def assign_placeholders(self) -> None:
+        self.gradient_sum.assign_placeholders(self._used)
+
+    def finish_body(self) -> bool:
+        """Return whether it wrote. `program.current` then has its settings."""
+        self.flat_module.check_parameter_objects()
+        self.flat_module.check_optimizers(self.optimizers)
+        self._buffer_changes = self._buffers.encode_changes()
+        self._buffers.restore_buffers()
+        self._buffers.restore_tables()
+        settings, previous_signature = self.program.read_values(), self._signature
+        self._record_state(self._used)
+        has_written = self._signature != previous_signature
+        if self._snapshot:
+            self.load_state(self._snapshot)
+            self.program.write_values(settings)
+        self._snapshot, self._hook_count = None, self._optimizer_state.count_hooks()
+        self._has_written |= has_written
+        self._has_run_body = self.gradient_sum.minibatch_count > 0
+        return has_written
+
+    def create_gradient(
+        self,
+        edits: Settings,
+        loss: float,
+        next_step_index: int,
+        weight: float,
+        *,
+        is_first: bool = False,
+        may_edit_after_step: bool = False,
+    ) -> Gradient:
+        """Return the result of the last body, whose settings must include `edits`."""
+        if not self._has_run_body:
+            return Gradient(None, 0.0, next_step_index, weight)
+        values, usage = self.gradient_sum.compute_mean()
+        changes, remainders = self._buffer_changes
+        views = self.flat_module.layout.split_vector(values) if changes else {}
+        for name, change in changes.items():
+            views[name][...] = change
+        self._own_report = report = Report(
+            self.step_count,
+            edits,
+            [float(group["lr"]) for group in self._list_rated_groups()],
+            int(self._has_written),
+            int(is_first),
+            int(may_edit_after_step or self.may_edit_after_step),
+            self._hook_count,
+            self._optimizer_state.report_numbers(),
+            remainders,
+            self.gradient_sum.list_frozen_indexes(),
+        )
+        projections = self._checks.project_samples(self._samples)
+        hyperparameters = extract_numbers(astuple(report), projections)
+        rate = sum(map(abs, report.rates)) if report.rates else 1.0
+        return Gradient(
+            values,
+            loss,
+            next_step_index,
+            weight,
+            rate,
+            None,
+            usage,
+            hyperparameters,
+            buffer_slices=self.flat_module.buffer_slices,
+        )
+
+    def needs_body(self, step: Step) -> bool:
+        """Whether the step follows writes, or uses hooks, that only a body can give this worker."""
+        if self._has_run_body:
+            return False
+        report, _ = self._decode_report(step)
+        lacks_objects = report.hook_count > self._hook_count or self.schedule.lacks_functions
+        return lacks_objects or report.has_written > self._has_written
+
+    def apply_step(self, step: Step) -> None:
+        self.is_exact &= not self.needs_body(step)
+        if not (self._has_jumped and self._optimizer_state.count_hooks()):
+            self._run_step(step)
+            return
+        # A hook whose own variables the load has not restored gives two different results.
+        snapshot = self.save_state()
+        self._run_step(replace(step, gradient=step.gradient.copy()))
+        projections = self._checks.project_samples(self._samples)
+        self.load_state(snapshot)
+        self._run_step(step)
+        self._checks.compare_samples(self._samples, projections, step.position + 1, 0.0)
+
+    def _run_step(self, step: Step) -> None:
+        self._has_jumped = False
+        report, projections = self._decode_report(step)
+        if projections and self.is_exact:
+            self._checks.update_tolerances(
+                self._samples, projections, is_initial=not self.step_count
+            )
+            self._checks.compare_samples(
+                self._samples, projections, step.position, self._checks.tolerances
+            )
+        is_first = bool(report.is_first)
+        self.schedule.start_step(step.position, report.edits, is_first_iteration=is_first)
+        self._assign_rates(report, step.position)
+        self._optimizer_state.assign_numbers(report.numbers)
+        self._buffers.apply_changes(step.gradient, report.remainders)
+        # A single worker can set any bit of the usage.
+        used = {
+            index: rows
+            for index, rows in self.gradient_sum.decode_usage(step.usage).items()
+            if self.flat_module.parameters[index].requires_grad or index in report.frozen_indexes
+        }
+        self.gradient_sum.clear_sum()
+        self._run_optimizers(step, used)
+        self.schedule.finish_step(step.position)
+        self._checks.check_finite_values(used, step.position)
+        self._buffers.record_values()
+        self.step_count += 1
+        self.has_ever_written |= bool(report.has_written)
+        self.may_edit_after_step = bool(report.may_edit_after_step)
+        self._has_written, previous_samples = False, self._samples
+        self._record_state(used)
+        self._checks.add_tolerance(previous_samples, self._samples)
+
+    def get_parameters(self) -> FloatVector:
+        return self.flat_module.create_vector()
+
+    def save_state(self) -> LearnerState:
+        parts = encode_content(self._export_content())
+        return LearnerState(self.flat_module.create_vector(), parts, self.is_exact)
+
+    def load_state(self, state: LearnerState) -> None:
+        content = _DEFAULT_CONTENT | decode_content(state.optimizer_parts, self.flat_module.device)
+        if content["format_version"] != FORMAT_VERSION:
+            raise InputError(
+                f"the PyTorch state has the format version {content['format_version']}, expected "
+                f"{FORMAT_VERSION}; install the release that wrote it"
+            )
+        self._has_jumped |= content["step_count"] != self.step_count
+        self.flat_module.load_vector(state.parameters)
+        self._load_content(content)
+        self.is_exact = state.is_exact
+        self._record_state(dict.fromkeys(content["stepped_indexes"]))
+
+    def _export_content(self) -> dict[str, Any]:
+        content: dict[str, Any] = {
+            "format_version": FORMAT_VERSION,
+            "step_count": self.step_count,
+            "stepped_indexes": list(self._used),
+            "tolerances": self._checks.tolerances.tolist(),
+            "has_written": self._has_written,
+            "has_ever_written": self.has_ever_written,
+            "may_edit_after_step": self.may_edit_after_step,
+        }
+        for part in (self.schedule, self._optimizer_state, self._buffers):
+            content |= part.export_content()
+        return content
+
+    def _load_content(self, content: dict[str, Any]) -> None:
+        for part in (self.schedule, self._optimizer_state, self._buffers):
+            part.load_content(content)
+        self.step_count, self._checks.tolerances[:] = content["step_count"], content["tolerances"]
+        self._has_written = content["has_written"]
+        self.has_ever_written = content["has_ever_written"]
+        self.may_edit_after_step = content["may_edit_after_step"]
+
+    def _record_state(self, used: UsedRows) -> None:
+        """Make the current values those against which the next body's writes are detected."""
+        self._used, self._samples = used, self._checks.read_samples()
+        self._signature = (
+            self._samples.tobytes(),
+            self._checks.compute_signature(used, set(self._buffers.list_bounded_tables())),
+            self._optimizer_state.compute_signature(),
+            [(item.data_ptr(), item._version) for item in self._buffers.list_written_buffers()],
+        )
+        self._has_run_body = False
+        self._own_report = None
+
+    def _decode_report(self, step: Step) -> tuple[Report, list[float]]:
+        if step.hyperparameters:
+            fields, projections = insert_numbers(step.hyperparameters)
+            if (report := Report(*fields)).step_count == self.step_count:
+                return report, projections
+        return Report(self.step_count), []
+
+    def _list_rated_groups(self) -> list[dict[str, Any]]:
+        groups = (group for optimizer in self.optimizers for group in optimizer.param_groups)
+        return [group for group in groups if group.get("lr") is not None]
+
+    def _assign_rates(self, report: Report, position: int) -> None:
+        """The last bits of a scheduler's result can depend on the machine."""
+        # A replay may follow a deliberate change of a scheduler's function.
+        is_checked = self._own_report or report.hook_count
+        for group, rate in zip(self._list_rated_groups(), report.rates, strict=False):
+            if (own_rate := float(group["lr"])) == rate:
+                continue
+            if is_checked and not math.isclose(own_rate, rate, rel_tol=1e-5, abs_tol=1e-15):
+                raise InputError(
+                    f"the learning rate of round {position} is {own_rate} here and {rate} in the "
+                    "job; use the same optimizer and scheduler arguments on every worker, and keep "
+                    "a scheduler that a hook steps in loop_state"
+                )
+            group["lr"] = group["lr"].fill_(rate) if torch.is_tensor(group["lr"]) else rate
+
+    def _run_optimizers(self, step: Step, used: UsedRows) -> None:
+        flat_module, gradients = self.flat_module, []
+        means = flat_module.split_tensor(flat_module.convert_vector(step.gradient))
+        self._buffers.renormalize_rows({flat_module.parameters[i]: means[i] for i in used})
+        sparse = find_sparse_parameters(self._all_optimizers)
+        for index, parameter in flat_module.parameters.items():
+            parameter.grad = None
+            if index in used:
+                mean = convert_gradient(parameter, means[index], used[index], sparse.get(parameter))
+                parameter.grad = mean
+                gradients.append(mean)
+        if self._max_gradient_norm is not None:
+            clip_gradients(gradients, self._max_gradient_norm)
+        with _seed_generators(flat_module, self.step_count):
+            for optimizer in self.optimizers:
+                optimizer.step()
+        for parameter in flat_module.parameters.values():
+            parameter.grad = None
+
+
+@contextmanager
+def _seed_generators(flat_module: FlatModule, step_count: int) -> Iterator[None]:
+    """Give a step the same random numbers on every worker, and leave the loop's own alone."""
+    states = [generator.get_state() for generator in flat_module.generators]
+    flat_module.seed_generators(-1, step_count)
+    try:
+        yield
+    finally:
+        for generator, state in zip(flat_module.generators, states, strict=True):
+            generator.set_state(state)

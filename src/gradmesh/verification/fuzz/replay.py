@@ -1,0 +1,95 @@
+"""Replays the log with a new optimizer, and compares every worker's bits with the result.
+
+The history checker's decoders read the log. Of the product, only the optimizer takes part.
+"""
+
+from collections import defaultdict
+from collections.abc import Callable, Iterator, Sequence
+from dataclasses import dataclass, field
+from itertools import pairwise
+
+from gradmesh.arrays import Buffer
+from gradmesh.chunks import Payload
+from gradmesh.protocol import Learner, LearnerState, Step, decode_checkpoint
+from gradmesh.simulation.simulator import Simulator
+from gradmesh.verification.history import HistoryReport
+from gradmesh.verification.history.events import Event
+from gradmesh.verification.history.fingerprints import decode_values
+from gradmesh.verification.history.formats import EntryId, Header, Vector, decode_record
+from gradmesh.verification.history.recorder import Recorder
+
+
+@dataclass(slots=True)
+class LogArchive:
+    """Every entry that a worker has written, and each worker's states in its checkpoints."""
+
+    entries: dict[EntryId, tuple[Header, Vector | None]] = field(default_factory=dict)
+    checkpoints: dict[EntryId, set[tuple[int, bytes]]] = field(
+        default_factory=lambda: defaultdict(set)
+    )
+
+    def replay_log(self, last_id: EntryId, learner: Learner) -> Iterator[tuple[EntryId, bytes]]:
+        """Yield the state after each ancestor of `last_id`, whose child states what it did."""
+        lineage = [self.entries[last_id]]
+        while entry := self.entries.get(lineage[-1][0].parent):
+            lineage.append(entry)
+        states, model = [learner.save_state()], learner.get_parameters()
+        yield lineage[-1][0].parent, _encode_state(states[0])
+        for (header, vector), (child, _) in pairwise(reversed(lineage)):
+            if child.plan.restored_index is not None:
+                learner.load_state(states[child.plan.restored_index])
+            elif child.plan.round > header.plan.round:
+                assert vector and header.round_sum
+                mean = decode_values(vector, len(model)) * (1 / header.round_sum.weight)
+                learner.apply_step(Step(mean.astype(model.dtype), child.plan.position - 1, 0))
+            states.append(learner.save_state())
+            yield child.parent, _encode_state(states[-1])
+
+
+class ArchivingRecorder(Recorder):
+    def __init__(self, index: int, emit: Callable[[Event], None], archive: LogArchive) -> None:
+        super().__init__(index, emit)
+        self._archive = archive
+
+    def observe_write(self, location: tuple[int, int], record: Payload) -> None:
+        for entry in decode_record(bytes(record)).entries:
+            entry_id, header = entry.signed.decode_header()
+            self._archive.entries.setdefault(entry_id, (header, entry.vector))
+        super().observe_write(location, record)
+
+    def observe_checkpoint(self, digest: bytes, parts: Sequence[Buffer]) -> None:
+        checkpoint = decode_checkpoint(b"".join(parts))
+        state = _encode_state(checkpoint.learner_state)
+        self._archive.checkpoints[checkpoint.entry].add((self._index, state))
+        super().observe_checkpoint(digest, parts)
+
+
+def check_replicas(
+    archive: LogArchive, simulator: Simulator, stalled_indexes: set[int], report: HistoryReport
+) -> None:
+    """A worker that differs loads the certified checkpoint, so its earlier ones count too."""
+    replays: dict[EntryId, dict[EntryId, bytes]] = {}
+    for index, worker in simulator.workers.items():
+        stored = worker.read_state() if worker.has_final_model() else None
+        if stored is None or worker.final_model is None:
+            continue
+        if (head := stored.head.entry) not in replays:
+            replays[head] = dict(archive.replay_log(head, simulator.scenario.create_learner(index)))
+        *_, expected = replays[head].values()
+        report.counts["replayed workers"] += 1
+        # A worker whose learner hangs finishes without it, and leaves it in an earlier state.
+        states = [*replays[head].values()] if index in stalled_indexes else [expected]
+        has_state = _encode_state(worker.learner.save_state()) in states
+        if not (has_state and expected.startswith(worker.final_model.tobytes())):
+            report.add_finding("replay", f"worker {index} ends with other bits than the log gives")
+    expected_states = {key: state for states in replays.values() for key, state in states.items()}
+    for entry_id, expected in expected_states.items():
+        if indexes := sorted(i for i, state in archive.checkpoints[entry_id] if state != expected):
+            message = (
+                f"workers {indexes} saved other bits at entry {entry_id[1]} than the log gives"
+            )
+            report.add_finding("replay", message)
+
+
+def _encode_state(state: LearnerState) -> bytes:
+    return b"".join([state.parameters.tobytes(), *state.optimizer_parts])

@@ -1,0 +1,93 @@
+"""`checkpoints` and `restore`, and what the result says about a removed worker."""
+
+import json
+import shlex
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+import gradmesh
+from gradmesh.client import members
+from gradmesh.client.checkpoints import RetainedCheckpoint
+from tests.worker.test_restored_amendments import start_job, stop_workers
+from tests.workspace import HOLD_SECONDS, TRAIN
+
+ROUNDS = 300
+
+
+def stop_run_at(workspace, round_number):
+    workspace.create_weight_job([2] * 3, ROUNDS, "local_steps = 1\n")
+    workspace.set_step_seconds(3 * HOLD_SECONDS)
+    process = workspace.start(*TRAIN)
+    workspace.wait_for_round(round_number)
+    gradmesh.stop_job("run")
+    return workspace.finish(process, exit_code=1)
+
+
+def test_the_command_that_revoke_prints_erases_the_worker(workspace):
+    workers = start_job(workspace, 3, ROUNDS)
+
+    output = workspace.run("members", "revoke", "operator", 2)
+    workspace.run(*shlex.split(output.partition(": gradmesh ")[2].splitlines()[0]))
+
+    stop_workers(workspace, workers[2:])
+    workspace.set_step_seconds(0)
+    for worker in workers[:2]:
+        workspace.finish(worker)
+    weights = workspace.read_weights("state/0/model.safetensors")
+    np.testing.assert_allclose(weights, [0.5, 0.5, 0], rtol=0.02)
+    metadata = workspace.read_metadata("state/0/model.safetensors")
+    assert metadata["removed_workers"] == "{}" and int(metadata["round"]) > ROUNDS
+
+
+def test_a_stopped_run_restores_its_exact_state_and_reports_no_lower_round(workspace):
+    stop_run_at(workspace, 75)
+    *_, checkpoint = workspace.run_json("checkpoints", "run")
+    published_round = max(worker.round for worker in workspace.get_workers())
+    assert 0 < checkpoint["round"] < published_round
+    assert str(checkpoint["round"]) in workspace.run(
+        "restore", "run", "--round", 10**6, exit_code=2
+    )
+
+    workspace.run("restore", "run", "--round", checkpoint["round"])
+
+    process = workspace.start(*TRAIN)
+    workspace.wait_for_round(published_round + 5)
+    gradmesh.stop_job("run")
+    stop_round = int(workspace.finish(process, 1).partition("stopped at round ")[2].split()[0])
+    assert stop_round == max(worker.round for worker in workspace.get_workers())
+    workspace.set_step_seconds(0)
+    report = workspace.run_json(*TRAIN)
+    assert report["extension_rounds"] >= published_round - checkpoint["round"]
+    workspace.run("train", "job.toml", "--output-directory", "reference")
+    expected = workspace.read_weights("reference/model.safetensors")
+    np.testing.assert_allclose(workspace.read_weights(), expected, rtol=1e-3)
+    digests = {f"checkpoint-{item.digest}" for item in gradmesh.list_checkpoints("reference")}
+    assert {path.name for path in Path("reference/workers/0").glob("checkpoint-*")} == digests
+    assert len(list(Path("reference/workers/0").glob("commits-0000*"))) <= 3
+
+
+def test_the_result_says_until_which_round_a_removed_worker_trained(workspace):
+    stop_run_at(workspace, 10)
+    last_round = max(worker.round for worker in workspace.get_workers())
+    gradmesh.remove_member("run", 2)
+    workspace.set_step_seconds(0)
+
+    output = workspace.run(*TRAIN)
+
+    removed = json.loads(workspace.read_metadata()["removed_workers"])
+    assert last_round <= removed["2"] <= last_round + 1
+    assert f"worker 2 trained until round {removed['2']}, and its effect remains" in output
+    assert workspace.run_json("audit", "run")["removed_workers"] == removed
+
+
+def test_a_restore_of_a_checkpoint_that_was_discarded_meanwhile_fails(workspace, monkeypatch):
+    workers = start_job(workspace, 2)
+    discarded = RetainedCheckpoint(index=10**6, round=1, position=1, size=1, digest="")
+    monkeypatch.setattr(members, "list_checkpoints", lambda _: [discarded])
+
+    with pytest.raises(gradmesh.GradmeshError, match="nothing was restored"):
+        gradmesh.restore_checkpoint("operator", 1)
+
+    stop_workers(workspace, workers)

@@ -1,0 +1,26 @@
+"""`status` reports only a round that the worker itself has published."""
+
+from pathlib import Path
+
+from tests.provisioning.test_deployment import start_worker
+from tests.worker.jobs import wait_for_status
+from tests.worker.test_restored_amendments import start_job, stop_workers
+
+
+def test_a_stale_worker_does_not_lower_the_rounds_of_the_others(workspace):
+    workers = start_job(workspace, 3)
+    kit_paths = set(Path("kits").iterdir())
+    stop_workers(workspace, workers[:1])
+    stale_round = wait_for_status(workspace, lambda s: s.workers[1].round).workers[1].round
+    status = wait_for_status(workspace, lambda s: (s.workers[1].round or 0) > stale_round + 10)
+    assert status.workers[0].round is None
+    assert status.workers[0].debt > 0 == status.workers[1].debt
+    assert status.expected_last_round >= status.total_rounds
+    stop_workers(workspace, workers[1:])
+
+    worker = start_worker(workspace, 0)
+
+    status = wait_for_status(workspace, bool)
+    assert [worker.round for worker in status.workers[1:]] == [None, None]
+    assert set(Path("kits").iterdir()) == kit_paths
+    stop_workers(workspace, [worker])

@@ -1,0 +1,74 @@
+"""A program gives plain PyTorch's result whichever calls the core makes, or it is refused."""
+
+import pytest
+import torch
+
+from gradmesh.errors import InputError
+from gradmesh.provisioning.provision import provision_job
+from tests.pytorch.programs import (
+    COUNTER_PROGRAMS,
+    DIVERGING_PROGRAMS,
+    PROGRAMS,
+    ROUND_COUNT,
+)
+from tests.pytorch.scripted_core import ScriptedCore
+
+# An event has its round, and a lasting fault has None.
+SCENARIOS = {
+    "stragglers": {"slow": None, "pause": None, "neutral": None, "lost_entry": 23},
+    "restart_at_checkpoint": {"restart_all": 16},
+    "repeated_requests": {"no_ops": None, "retries": None, "restart_all": 21},
+    "mixed": {"liar": None, "mixed": None, "restart_one": 20, "restore": 21},
+}
+
+
+@pytest.fixture(scope="module")
+def kit_directory(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("programs")
+    addresses = [f"127.0.0.1:{port}" for port in range(1, 7)]
+    (directory / "job.toml").write_text(
+        f'[model]\nkind = "external"\n[training]\nrounds = {ROUND_COUNT}\nlocal_steps = 1\n'
+        f'[[sites]]\nname = "local"\nworkers = 6\naddresses = {addresses}\n'
+    )
+    provision_job(directory / "job.toml", directory / "kits")
+    return directory / "kits"
+
+
+@pytest.fixture
+def check_program(kit_directory, tmp_path, monkeypatch):
+    def compare_with_pytorch(program, faults, tolerance=2e-5):
+        core = ScriptedCore(program, faults, kit_directory, tmp_path)
+        monkeypatch.setattr("gradmesh.pytorch.background_worker.run_learner", core.run_learner)
+        first, *others = core.run_job()
+        assert all(torch.equal(first, other) for other in others)
+        expected = program.compute_plain_result(core.contributors)
+        torch.testing.assert_close(first, expected, atol=tolerance, rtol=0)
+
+    return compare_with_pytorch
+
+
+@pytest.mark.parametrize("scenario", SCENARIOS)
+@pytest.mark.parametrize("name", PROGRAMS)
+def test_program_gives_pytorchs_result(check_program, name, scenario):
+    # A retry computes its gradient after a second decay, which is then undone.
+    is_decayed_twice = (name, scenario) == ("decay_before_step", "repeated_requests")
+    check_program(PROGRAMS[name], SCENARIOS[scenario], 0.05 if is_decayed_twice else 2e-5)
+
+
+@pytest.mark.parametrize("name", COUNTER_PROGRAMS)
+def test_undeclared_counter_works_without_faults(check_program, name):
+    check_program(COUNTER_PROGRAMS[name], {})
+
+
+@pytest.mark.parametrize("fault", ["restart_one", "restart_all", "restore"])
+@pytest.mark.parametrize("position", [16, 21])
+@pytest.mark.parametrize("name", COUNTER_PROGRAMS)
+def test_undeclared_counter_is_refused_after_a_fault(check_program, name, fault, position):
+    with pytest.raises(InputError, match="loop_state"):
+        check_program(COUNTER_PROGRAMS[name], {fault: position})
+
+
+@pytest.mark.parametrize("name", DIVERGING_PROGRAMS)
+def test_program_whose_replicas_differ_is_refused(check_program, name):
+    with pytest.raises(InputError, match="differs from the job's"):
+        check_program(DIVERGING_PROGRAMS[name], {})

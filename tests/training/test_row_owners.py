@@ -1,0 +1,52 @@
+"""The rows of keys that only one shard has follow that worker's absence and repayment."""
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from gradmesh.data.reader import read_all
+from gradmesh.protocol import LearnerState, Step
+from gradmesh.provisioning.preflight import check_job
+from gradmesh.worker.job_worker import create_checked_trainer, create_worker_learner
+
+
+def create_manifest(directory, kind, key_count):
+    for index in range(3):
+        numbers = np.arange(2000)
+        columns = {
+            "country": np.char.add("c", (numbers % 5).astype(str)),
+            "merchant": np.char.add(f"m{index}-", (numbers % key_count).astype(str)),
+            "label": numbers % 7 == 0,
+        }
+        pq.write_table(pa.table(columns), directory / f"shard-{index}.parquet")
+    model = f'model = {{kind = "{kind}", l2 = 0.5}}'
+    training = 'training = {rounds = 9, optimizer = "sgd"}'
+    (directory / "job.toml").write_text(f'data.shards = "shard-*"\n{model}\n{training}')
+    return check_job(directory / "job.toml").manifest
+
+
+@pytest.mark.parametrize("key_count", [10, 200], ids=["own_buckets", "hashed"])
+def test_a_shard_owns_the_buckets_that_no_other_has(tmp_path, key_count):
+    manifest = create_manifest(tmp_path, "logistic", key_count)
+    paths = sorted(tmp_path.glob("shard-*"))
+    buckets = [set(read_all(path, manifest.encoding).categorical.flat) for path in paths]
+    for index, owned in enumerate(manifest.owned_buckets):
+        expected = buckets[index] - buckets[index - 1] - buckets[index - 2]
+        assert expected and set(np.frombuffer(owned, "<i4")) == expected
+
+
+@pytest.mark.parametrize("kind", ["logistic", "mlp"])
+def test_owner_factors_change_only_the_owned_rows(tmp_path, kind):
+    manifest = create_manifest(tmp_path, kind, 10)
+    trainer, updates = create_checked_trainer(manifest), []
+    learner = create_worker_learner(manifest, trainer, None, 2000)
+    model = np.ones(trainer.layout.parameter_count, np.float32)
+    for owner_factors in ({}, {0: 0, 1: 3, 99: 2}):
+        learner.load_state(LearnerState(model))
+        learner.apply_step(Step(0.5 * model, 0, 0, owner_factors=owner_factors))
+        updates.append(model - learner.get_parameters())
+    expected_table = trainer.layout.split_vector(updates[0])[trainer.table_names[0]]
+    for index, factor in enumerate([0, 3]):
+        expected_table[np.frombuffer(manifest.owned_buckets[index], "<i4")] *= factor
+    np.testing.assert_allclose(*updates, atol=1e-6)

@@ -1,0 +1,96 @@
+"""A start tells a new, an intact and an unverified log apart."""
+
+import shutil
+import time
+from pathlib import Path
+
+from gradmesh.client.states import read_progress
+from gradmesh.provisioning.kit import FIRST_START_FILE_NAME, load_kit, read_manifest
+from gradmesh.storage.counter import delete_counter
+from gradmesh.worker.event_log import read_event_messages
+from gradmesh.worker.kit_amendments import consume_first_start
+from tests.cli.test_disk_errors import raise_error
+from tests.provisioning.test_deployment import start_worker
+from tests.worker.jobs import provision_weight_job, wait_for_status
+from tests.worker.test_restored_amendments import stop_workers
+from tests.workspace import ENDLESS_ROUNDS, wait_until
+
+START_SECONDS = 2
+NETWORK = f"[network]\nstart_timeout_seconds = {START_SECONDS}\n"
+
+
+def train_briefly(workspace, indexes):
+    """Return the condition of the first worker's log."""
+    directory = Path(f"state/{indexes[0]}")
+    first_round = read_progress(directory).round
+    workers = [start_worker(workspace, index) for index in indexes]
+    wait_until(lambda: read_progress(directory).round > first_round + 2)
+    stop_workers(workspace, workers)
+    return list(read_event_messages(directory, "start"))[-1].split()[-1]
+
+
+def test_only_the_latest_log_on_the_same_machine_is_intact(workspace):
+    provision_weight_job(workspace, 1, ENDLESS_ROUNDS)
+    marker_path = Path("kits/worker-0", FIRST_START_FILE_NAME)
+    workspace.finish(start_worker(workspace, 0, "missing.csv"), exit_code=2)
+    assert train_briefly(workspace, [0]) == "new"
+    assert not marker_path.exists()
+    shutil.copytree("state", "backup")
+    assert train_briefly(workspace, [0]) == "intact"
+
+    shutil.rmtree("state")
+    shutil.move("backup", "state")
+    assert train_briefly(workspace, [0]) == "unverified"
+    delete_counter(read_manifest(Path("kits")).job_id, 0)
+    assert train_briefly(workspace, [0]) == "unverified"
+    shutil.rmtree("state")
+    marker_path.touch()
+    assert train_briefly(workspace, [0]) == "unverified"
+
+
+def test_a_first_start_needs_the_durable_deletion_of_its_marker(workspace, monkeypatch):
+    provision_weight_job(workspace, 2, 20)
+    for index, name in enumerate(["os.fsync", "pathlib.Path.unlink"]):
+        with monkeypatch.context() as patch:
+            patch.setattr(name, raise_error)
+            assert not consume_first_start(load_kit(Path(f"kits/worker-{index}")))
+
+
+def test_a_bare_quorum_starts_and_restarts_without_the_absent_worker(workspace):
+    provision_weight_job(workspace, 3, ENDLESS_ROUNDS, NETWORK)
+
+    assert [train_briefly(workspace, [1, 2]) for _ in range(2)] == ["new", "intact"]
+
+
+def test_lost_machines_do_not_start_the_job_again(workspace):
+    provision_weight_job(workspace, 3, ENDLESS_ROUNDS, NETWORK)
+    train_briefly(workspace, [0, 1])
+    published_round = read_progress(Path("state/0")).round
+    shutil.rmtree("state/1")
+    delete_counter(read_manifest(Path("kits")).job_id, 1)
+
+    workers = [start_worker(workspace, index) for index in (1, 2)]
+
+    wait_for_status(workspace, lambda status: status.term.required_workers == (0,))
+    time.sleep(2 * START_SECONDS)
+    assert not read_progress(Path("state/1")).round
+    workers.append(start_worker(workspace, 0))
+    status = wait_for_status(workspace, lambda status: status.workers[1].round is not None)
+    assert status.workers[1].round >= published_round
+    stop_workers(workspace, workers)
+
+
+def test_a_worker_replaces_damaged_checkpoints_from_its_peers(workspace):
+    provision_weight_job(workspace, 3, 1500)
+    workspace.set_step_seconds(0)
+    workers = [start_worker(workspace, index) for index in range(3)]
+    wait_until(lambda: read_progress(Path("state/2")).round > 200)
+    stop_workers(workspace, workers)
+    for path in Path("state/2").glob("checkpoint-*"):
+        path.write_bytes(path.read_bytes()[::-1])
+
+    for worker in [start_worker(workspace, index) for index in range(3)]:
+        workspace.finish(worker)
+
+    assert "base of its log" in next(iter(read_event_messages(Path("state/2"), "lost_commits")))
+    assert len({Path(f"state/{i}/model.safetensors").read_bytes() for i in range(3)}) == 1
