@@ -244,9 +244,7 @@ def test_an_added_link_keeps_the_suffix_of_its_format(workspace):
 
 def test_an_addition_whose_weighted_gradients_can_overflow_is_refused(workspace):
     workspace.write_unit_shard("shard.csv", 0, 2)
-    workspace.write_file(
-        "job.toml", '[data]\nshards = "shard.csv"\nweighting = "rows"\nstandardize = false'
-    )
+    workspace.write_file("job.toml", '[data]\nshards = "shard.csv"\nweighting = "rows"')
     list_shards()
     workspace.write_unit_shard("added.csv", 1, 2, row_count=200_000)
 

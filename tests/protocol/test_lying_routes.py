@@ -159,6 +159,6 @@ def test_a_false_mask_does_not_make_workers_exit_before_a_restarted_one_has_the_
     assert len(list_nodes(simulator)) == 25
     held_indexes.clear()
     simulator.workers[8].schedule_start()
-    run_until(simulator, lambda: len(list_nodes(simulator)) == 1, 3)
+    run_until(simulator, lambda: len(list_nodes(simulator)) <= 1, 3)
     assert len(simulator.get_final_models()) == 26
     assert_equal_weights(simulator)

@@ -167,7 +167,7 @@ class Push(Struct, frozen=True, array_like=True, omit_defaults=True, dict=True):
     summaries: Annotated[tuple[SumSummary, ...], PER_WORKER] = ()
     signatures: Annotated[tuple[Signature, ...], PER_WORKER] = ()
     average: Average | None = None
-    average_digests: dict[WorkerIndex, Digest] = {}
+    average_digests: Annotated[dict[WorkerIndex, Digest], PER_WORKER] = {}
 
     @cached_property
     def votes(self) -> dict[int, Vote]:

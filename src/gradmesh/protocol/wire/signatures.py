@@ -39,7 +39,7 @@ class Envelope(Struct, frozen=True, array_like=True):
     """An encoded statement of worker `index`. The name of the statement's class is the domain."""
 
     index: WorkerIndex
-    content: bytes
+    content: Annotated[bytes, Meta(max_length=2**21)]
     signature: Signature
 
 
