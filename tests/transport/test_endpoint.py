@@ -7,10 +7,10 @@ import resource
 import socket
 
 import pytest
-from gradmesh.protocol import compute_max_packet_bytes
 
 from gradmesh.chunks import Chunks
 from gradmesh.errors import GradmeshError, InputError
+from gradmesh.protocol import compute_max_packet_bytes
 from gradmesh.transport.certificates import issue_certificate
 from gradmesh.transport.connection import Connection
 from gradmesh.transport.endpoint import Endpoint, Limits

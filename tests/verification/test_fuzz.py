@@ -16,7 +16,7 @@ from tests.verification.stored_cases import check_stored_case, list_case_names
 FAILURE_REASONS = {
     "1203430": "the ledger does not model a late change of members",
     "1400008": "the ledger overestimates the weight of a worker that was added late",
-    "720967": "a restarted job stalls beside gateways whose disks hang",
+    "recovery-1201317": "short repairs use up the rounds for repairs",
 }
 
 

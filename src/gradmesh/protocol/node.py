@@ -240,8 +240,9 @@ class Node:
             self._update_routes(now)
             self._poll_learner(now)
             self._poll_roles(now)
+            is_blocked = self._training.is_stalled and self._follower.needs_disk
             self._actions += self._outbox.send_packets(
-                self.roles, self._subtree, self.completion.finished_mask, now
+                self.roles, self._subtree, self.completion.finished_mask, now, is_blocked=is_blocked
             )
         if commit := self._committer.poll(now):
             self._actions.append(commit)

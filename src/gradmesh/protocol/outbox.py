@@ -39,11 +39,18 @@ class Outbox:
         return min(self.links.deadline, self.gossip.deadline)
 
     def send_packets(
-        self, roles: TermRoles, subtree: Subtree, finished_mask: int, now: float
+        self,
+        roles: TermRoles,
+        subtree: Subtree,
+        finished_mask: int,
+        now: float,
+        *,
+        is_blocked: bool,
     ) -> Iterator[Send]:
+        """A worker whose log `is_blocked` can relay nothing, so it announces no path."""
         links, log, router = self.links, self.log, roles.router
-        finished = encode_mask(finished_mask)
-        state = replace(self.waits.state, term=roles.term, path=router.path, finished=finished)
+        finished, path = encode_mask(finished_mask), None if is_blocked else router.path
+        state = replace(self.waits.state, term=roles.term, path=path, finished=finished)
         offered = state, subtree, log.public_head, self.notices.revision, self.gossip.poll(now)
         if offered != self._offered:
             self._offered = offered

@@ -47,9 +47,14 @@ class SimulatedWorker(SimulatedMachine):
         return bool(self.last_status or (self.node and self.node.is_finished))
 
     def read_state(self) -> StoredState | None:
-        """Return what the disk holds at this instant."""
-        membership = self._scenario.create_membership()
-        return read_stored_state(ReadOnlyStore(self.disk), self._scenario.settings, membership)
+        """Return what the disk holds at this instant, or None if it has no readable log."""
+        store, scenario = ReadOnlyStore(self.disk), self._scenario
+        try:
+            return read_stored_state(store, scenario.settings, scenario.create_membership())
+        except LookupError:
+            if store.damage:
+                return None
+            raise
 
     def receive_packet(self, peer: int, is_dialed: bool, payload: bytes) -> None:
         def handle_payload(node: Node) -> None:

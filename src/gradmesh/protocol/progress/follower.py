@@ -52,6 +52,11 @@ class Follower:
     def is_fetching_base(self) -> bool:
         return bool(self._offers)
 
+    @property
+    def needs_disk(self) -> bool:
+        """Whether the log gets no further entry before a write has ended."""
+        return self.is_fetching_base or self._job_log.committer.pending_bytes > _MAX_UNWRITTEN_BYTES
+
     def receive_entries(self, message: Entries, now: float) -> None:
         log, chain = self._log, [*(entry.signed for entry in message.entries), *message.descendants]
         if not chain[-1].id.is_newer_than(log.head):
