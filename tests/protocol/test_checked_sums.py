@@ -9,12 +9,13 @@ from msgspec import msgpack
 from msgspec.structs import replace
 
 from benchmarks.attacks.placement import parse_faults
-from gradmesh.protocol import Entry, Header, RoundSum, SignedHeader
-from gradmesh.protocol.reduce import summing
+from gradmesh.protocol import Entry, Header, RoundSum, SignedHeader, Vote, encode_mask
+from gradmesh.protocol.overlay.links import LinkTable
+from gradmesh.protocol.reduce import checks, summing
 from gradmesh.protocol.reduce.checks import check_inputs
 from gradmesh.protocol.reduce.clip_state import ClipState, ClipSummary, advance_clip_state
 from gradmesh.protocol.reduce.summaries import attach_averages, summarize_sum
-from gradmesh.protocol.wire.pushes import FailedCheck
+from gradmesh.protocol.wire.pushes import FailedCheck, SumSummary
 from gradmesh.simulation.faults import FaultPlan
 from gradmesh.simulation.signer import KeyedHashSigner
 from gradmesh.simulation.simulator import Simulator
@@ -139,6 +140,22 @@ def test_no_honest_aggregator_fails_a_check_under_faults():
     )
     assert not list_events(simulator, "failed_check")
     assert not simulator.audit().failed_checks
+
+
+@pytest.mark.parametrize(("incarnation", "accuses"), [(0, True), (7, False), (None, False)])
+def test_a_worker_expects_answers_only_to_its_own_requests(monkeypatch, incarnation, accuses):
+    """Unless `incarnation` is 0, the entries list the votes of the worker's previous process."""
+    monkeypatch.setattr(checks, "_SUMS_PER_CHECK", 0)
+    logs = []
+    checker = checks.SumChecker(2, KeyedHashSigner(2), 1, LinkTable(1, 1.0), logs.append)
+    for index in range(1, 12):
+        head, parent = (CONTEXT.head._replace(term=TERM, index=i) for i in (index, index - 1))
+        state = ClipState(TERM, summaries={LIAR: SumSummary(index, LIAR, LEADER, 2, b"", b"")})
+        context = dataclasses.replace(CONTEXT, head=head, clip_state=state)
+        checker.start_round(context, Header(TERM, parent, encode_mask(0b111)), LIAR, index)
+        if incarnation is not None:
+            checker.complete_vote(Vote(TERM, head, LIAR, incarnation=incarnation))
+    assert bool(logs) == accuses
 
 
 def test_lying_children_change_no_honest_weight_and_fail_no_audit():

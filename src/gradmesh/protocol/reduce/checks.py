@@ -69,6 +69,7 @@ class SumChecker:
         self._random = random.Random(signer.sign("Check", incarnation.to_bytes(8)))
         self._context: RoundContext | None = None
         self._check: _Check | None = None
+        self._voted_head: EntryId | None = None
         self._unchecked_aggregator: int | None = None
         self._failed_check: FailedCheck | None = None
         self._answers: dict[int, _Answer] = {}
@@ -81,7 +82,8 @@ class SumChecker:
         if not (previous and header) or previous.head == context.head:
             return
         voter_mask = decode_mask(header.voters) & context.roster.mask
-        has_voted = header.parent == previous.head and bool(voter_mask >> self._index & 1)
+        is_listed = bool(voter_mask >> self._index & 1)
+        has_voted = is_listed and header.parent == previous.head == self._voted_head
         path = _list_sums(context, parent) if has_voted else {}
         if check := self._check:
             self._update_check(
@@ -98,10 +100,13 @@ class SumChecker:
         self._answers = {
             requester: answer
             for requester, answer in self._answers.items()
-            if answer.link in self._links.live_links and not _is_delivered(requester, answer)
+            if now < answer.link.heard_at + self._links.timeout_seconds
+            and not _is_delivered(requester, answer)
         }
 
     def complete_vote(self, vote: Vote) -> Vote:
+        # Until the log has a vote of this process, an entry may list that of an earlier process.
+        self._voted_head = None if vote.is_starting or vote.incarnation else vote.head
         check = self._check
         aggregator = check.summary.aggregator if check and check.entry == vote.head else None
         return replace(vote, checked_aggregator=aggregator, failed_check=self._failed_check)
