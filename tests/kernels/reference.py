@@ -4,6 +4,7 @@ import numpy as np
 
 from gradmesh.kernels.hashing import generate_integers
 from gradmesh.kernels.shares import BLOCK_SIZE, FIXED_POINT_SCALE, MAX_SHARE_VALUE
+from gradmesh.kernels.sketches import Sketch
 
 
 def split_blocks(values, block_size=BLOCK_SIZE):
@@ -18,12 +19,11 @@ def get_signs(stream, count):
     return (generate_integers(stream, count) >> np.uint64(63)).astype(np.int64) * 2 - 1
 
 
-def encode_share(values, mantissa_bits, balance, scale):
-    sums = (values.astype(np.float64) + balance / FIXED_POINT_SCALE) * scale
-    blocks = split_blocks(sums.clip(-MAX_SHARE_VALUE, MAX_SHARE_VALUE))
-    largest_mantissa = 2.0 ** (mantissa_bits - 1) - 1
-    _, exponents = np.frexp(np.abs(blocks).max(axis=1) * (FIXED_POINT_SCALE / largest_mantissa))
-    exponents = np.maximum(exponents, 0)
+def encode_share(values, mantissa_bits, scale, width=BLOCK_SIZE):
+    scaled = (values.astype(np.float64) * scale).clip(-MAX_SHARE_VALUE, MAX_SHARE_VALUE)
+    blocks = split_blocks(scaled, width)
+    limits = np.ldexp((2.0 ** (mantissa_bits - 1) - 1) / FIXED_POINT_SCALE, np.arange(64))
+    exponents = limits.searchsorted(np.abs(blocks).max(axis=1))
     mantissas = np.rint(blocks * np.ldexp(FIXED_POINT_SCALE, -exponents)[:, None])
     mantissas = mantissas.astype(f"<i{max(1, mantissa_bits // 8)}")
     if mantissa_bits == 4:
@@ -34,6 +34,10 @@ def encode_share(values, mantissa_bits, balance, scale):
 def compute_checksum(values):
     blocks = split_blocks(values.view(np.uint64))
     return int(get_multipliers(1, len(blocks)) @ (blocks @ get_multipliers(2, BLOCK_SIZE)))
+
+
+def compute_sketch(values):
+    return Sketch(compute_checksum(values), compute_projection(values).tobytes())
 
 
 def compute_projection(values):

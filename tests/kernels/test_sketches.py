@@ -6,12 +6,19 @@ from hypothesis import strategies as st
 from hypothesis.extra.numpy import arrays
 
 from gradmesh.kernels.hashing import generate_integers
-from gradmesh.kernels.shares import FIXED_POINT_SCALE
-from gradmesh.kernels.sketches import SKETCH_SIZE, Sketch, compute_checksum, compute_sketch
+from gradmesh.kernels.shares import FIXED_POINT_SCALE, Blocks
+from gradmesh.kernels.sketches import SKETCH_SIZE, Sketch, sketch_blocks
 from tests.hypothesis_settings import seeded
 
 SIZE = 192
 vectors = arrays(np.int64, SIZE)
+
+
+def compute_sketch(values):
+    """A share has at most 56 bits, so the high and the low halves are sketched separately."""
+    header = bytes([64]) + bytes(SIZE // 64)
+    high, low = (header + half.tobytes() for half in np.divmod(values, 2**32))
+    return sketch_blocks(Blocks(high, SIZE, shift=32)) + sketch_blocks(Blocks(low, SIZE))
 
 
 def test_generator_matches_the_splitmix64_reference_outputs():
@@ -37,7 +44,7 @@ def test_sketch_is_linear_even_if_the_sum_overflows(left, right):
 def test_checksum_detects_every_single_bit_error(values, index, bit):
     damaged = values.copy()
     damaged.view(np.uint64)[index] ^= np.uint64(1 << bit)
-    assert compute_checksum(damaged) != compute_checksum(values)
+    assert compute_sketch(damaged).checksum != compute_sketch(values).checksum
 
 
 def test_projection_estimates_the_squared_norm_without_bias():

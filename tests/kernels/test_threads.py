@@ -4,12 +4,12 @@ import numpy as np
 import pytest
 
 from gradmesh.kernels import shares, sketches, vectors, zeros
+from gradmesh.kernels.shares import Blocks
 from tests.kernels import reference
-from tests.kernels.test_native import create_vector
+from tests.kernels.test_native import add_shares, create_vector
 
 # Above the size at which a pass is split, with a short last range and a short last block.
 SIZE = 2**22 + 4097
-PADDED_SIZE = SIZE + 63
 
 
 @pytest.fixture(scope="module")
@@ -25,21 +25,18 @@ def test_a_non_finite_value_is_found_in_any_range(model, index):
 
 
 def test_shares_are_encoded_added_and_sketched(model):
-    values, balance = np.resize(model, PADDED_SIZE), np.arange(PADDED_SIZE)
-    share = shares.encode_share(values, 8, balance, 0.3)
-    assert share == reference.encode_share(values, 8, balance, 0.3)
-    decoded = shares.decode_share(share, PADDED_SIZE)
-    expected = balance + decoded
-    bit_length = shares.add_share(balance, share)
-    assert np.array_equal(balance, expected)
-    assert bit_length == int(np.maximum(balance, ~balance).max()).bit_length()
-    sketch = sketches.sketch_share(share, PADDED_SIZE)
-    assert sketch == sketches.compute_sketch(decoded)
-    assert sketch.checksum == reference.compute_checksum(decoded)
-    assert sketch.values.tolist() == [*reference.compute_projection(decoded)]
-    share[PADDED_SIZE // 128] = 60
+    share = shares.encode_share(model, 8, 0.001)
+    assert share == reference.encode_share(model, 8, 0.001)
+    decoded = shares.decode_share(share, SIZE)
+    assert sketches.sketch_blocks(Blocks(share, SIZE)) == reference.compute_sketch(decoded)
+    terms = [Blocks(share, SIZE), Blocks(shares.encode_share(model[::-1].copy(), 16, 0.001), SIZE)]
+    result, exact = add_shares(terms, 8)
+    assert result.share == reference.encode_share(exact / 2**36, 8, 1)
+    errors = exact - shares.decode_share(result.share, SIZE)
+    assert result.rounding_checksum == reference.compute_checksum(errors)
+    share[SIZE // 128] = 60
     with pytest.raises(ValueError, match="a value above"):
-        sketches.sketch_share(share, PADDED_SIZE)
+        sketches.sketch_blocks(Blocks(share, SIZE))
 
 
 def test_zeros_are_packed(model):

@@ -5,8 +5,7 @@ import pytest
 from msgspec.structs import replace
 
 from gradmesh.kernels.hashing import MASK_64
-from gradmesh.kernels.shares import add_scaled_share, decode_share, encode_share
-from gradmesh.kernels.sketches import compute_checksum
+from gradmesh.kernels.shares import Blocks, decode_share, encode_share, sum_shares
 from gradmesh.protocol import create_status
 from gradmesh.protocol.reduce import aggregator, summing
 from gradmesh.protocol.reduce.blocks import sketch_vector
@@ -16,6 +15,7 @@ from gradmesh.simulation.weight_test import create_weight_test
 from gradmesh.verification.fuzz.cases import FuzzCase
 from gradmesh.verification.fuzz.trial import Trial
 from gradmesh.verification.history import check_history
+from tests.kernels.reference import compute_checksum
 from tests.protocol.cluster import create_settings, get_final_state, list_nodes
 from tests.verification.test_planted_bugs import CHAIN, declare_vector_as_rounding, wrap_function
 
@@ -43,12 +43,15 @@ def run_trial(rounds=40):
 @pytest.mark.parametrize("numerator", [0, 1, 40_000, CLIP_DENOMINATOR - 1])
 def test_a_scaled_share_has_the_scaled_checksum(bits, scale, shift, numerator):
     share = encode_share(scale * np.random.default_rng(0).standard_normal(640), bits)
-    values, total = decode_share(share, 640) << shift, np.zeros(640, np.int64)
-    bit_length, error = add_scaled_share(total, share, shift, numerator, CLIP_DENOMINATOR)
-    np.testing.assert_array_equal(total, (values * (numerator / CLIP_DENOMINATOR)).astype(np.int64))
-    assert bit_length == int(np.maximum(total, ~total).max()).bit_length()
-    expected = numerator * compute_checksum(values)
-    assert (CLIP_DENOMINATOR * compute_checksum(total) + error - expected) & MASK_64 == 0
+    values, output = decode_share(share, 640) << shift, Blocks(b"", 640, shift=shift)
+    terms = [Blocks(share, 640, shift=shift)]
+    result = sum_shares(terms, [numerator], CLIP_DENOMINATOR, output, 64, 0.0)
+    total = (values * (numerator / CLIP_DENOMINATOR)).astype(np.int64)
+    errors = total - (decode_share(result.share, 640) << shift)
+    assert np.abs(errors).max() < 2**shift
+    assert result.rounding_checksum == compute_checksum(errors)
+    expected = numerator * compute_checksum(values) - result.clip_checksum
+    assert (CLIP_DENOMINATOR * compute_checksum(total) - expected) & MASK_64 == 0
 
 
 def test_the_reported_weights_are_those_in_the_model():

@@ -7,13 +7,13 @@ from msgspec.structs import replace
 from gradmesh.kernels.hashing import MASK_64
 from gradmesh.kernels.shares import FIXED_POINT_SCALE, decode_share
 from gradmesh.protocol import MAX_WORKER_COUNT
+from gradmesh.protocol.reduce.addition import add_vectors
 from gradmesh.protocol.reduce.blocks import (
     compute_dither,
     decode_mean,
     encode_vector,
     sketch_vector,
 )
-from gradmesh.protocol.reduce.summing import add_vectors
 from gradmesh.protocol.wire.settings import MAX_GRADIENT_VALUE
 from tests.protocol.parents import SIZE, create_push, list_inputs, sum_pushes
 
@@ -53,6 +53,6 @@ def test_the_largest_gradients_of_the_largest_job_do_not_overflow():
     values = np.array([1, -1]) * (MAX_GRADIENT_VALUE - 1)
     vector, worker_count = encode_vector(values, 16), 1
     while worker_count < MAX_WORKER_COUNT:
-        vector, _ = add_vectors([replace(create_push(0, 0), vector=vector)] * 16, {}, 2, 16, 0)
+        vector, _ = add_vectors([replace(create_push(0, 0), vector=vector)] * 16, {}, 2, 0)
         worker_count *= 16
     np.testing.assert_allclose(decode_mean(vector, worker_count, 2, float), values, rtol=1e-4)

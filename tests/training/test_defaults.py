@@ -14,7 +14,7 @@ def load_text(directory, text):
 
 def test_stored_job_has_explicit_values(tmp_path):
     job = msgspec.json.decode(msgspec.json.encode(load_text(tmp_path, "")), type=Job)
-    assert (job.training.optimizer, job.tracking.share_bits) == ("soap", 16)
+    assert (job.training.optimizer, job.tracking.share_bits) == ("soap", None)
     assert job.training.learning_rate and job.training.validation_fraction
     assert job.create_protocol_settings().validation_rounds
 

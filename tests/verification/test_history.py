@@ -21,6 +21,7 @@ from gradmesh.verification.history.fingerprints import (
     decode_values,
     fingerprint_vector,
 )
+from tests.kernels.reference import compute_checksum
 from tests.protocol.cluster import run_simulator
 from tests.verification.test_disk_faults import create_trial
 
@@ -68,7 +69,7 @@ def test_formats_have_the_fields_of_the_protocol():
 def test_decoder_and_checksum_agree_with_the_kernels(bits):
     share = encode_share(np.random.default_rng(bits).normal(size=320) * np.arange(320), bits)
     values, vector = decode_share(share, 320) << 2, formats.Vector(share, shift=2)
-    assert fingerprint_vector(vector).checksum == sketches.compute_checksum(values)
+    assert fingerprint_vector(vector).checksum == compute_checksum(values)
     assert np.array_equal(decode_values(vector, 320) * FIXED_POINT_SCALE, values)
 
 

@@ -11,10 +11,10 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from gradmesh.arrays import BLOCK_SIZE, Buffer, FixedVector
+from gradmesh.arrays import BLOCK_SIZE, FixedVector
 from gradmesh.kernels import _native
 from gradmesh.kernels.hashing import MASK_64
-from gradmesh.kernels.shares import FIXED_POINT_SCALE
+from gradmesh.kernels.shares import FIXED_POINT_SCALE, Blocks
 
 SKETCH_SIZE = BLOCK_SIZE
 _ZERO_DATA = bytes(8 * SKETCH_SIZE)
@@ -44,18 +44,13 @@ class Sketch(msgspec.Struct, frozen=True, array_like=True):
         return self.values / FIXED_POINT_SCALE
 
 
-def compute_checksum(values: FixedVector) -> int:
-    return compute_sketch(values).checksum
-
-
-def compute_sketch(values: FixedVector) -> Sketch:
-    return Sketch(*_native.sketch_vector(values))
-
-
-def sketch_share(share: Buffer, size: int) -> Sketch:
-    """Sketch a share of `size` values, without decoding it into memory.
+def sketch_blocks(blocks: Blocks) -> Sketch:
+    """Sketch a share without decoding it into memory.
 
     Raises:
         ValueError: The share is malformed or out of range.
     """
-    return Sketch(*_native.sketch_share(share, size))
+    sketch = Sketch(*_native.sketch_share(blocks.share, blocks.indexes, blocks.size, blocks.width))
+    for _ in range(blocks.shift):
+        sketch += sketch
+    return sketch

@@ -59,6 +59,7 @@ from gradmesh.protocol.wire.entries import (
     SignedHeader,
     Validation,
 )
+from gradmesh.protocol.wire.layout import Table, TableRows, VectorLayout, create_vector_layout
 from gradmesh.protocol.wire.learning import (
     Gradient,
     GradientTask,
@@ -183,6 +184,8 @@ __all__ = [
     "StoredEntry",
     "StoredState",
     "Stripe",
+    "Table",
+    "TableRows",
     "TensorProfile",
     "TermStatus",
     "Total",
@@ -190,6 +193,7 @@ __all__ = [
     "TreePlan",
     "Validation",
     "Vector",
+    "VectorLayout",
     "Verdict",
     "Verifier",
     "Vote",
@@ -203,6 +207,7 @@ __all__ = [
     "create_mask",
     "create_status",
     "create_stored_state",
+    "create_vector_layout",
     "decode_checkpoint",
     "decode_job_state",
     "decode_mask",

@@ -52,7 +52,6 @@ typedef struct {
 /* What a kernel finds in its range. Each field starts at zero, and `add_totals` combines ranges. */
 typedef struct {
     int64_t magnitude_bits;
-    uint64_t used_bits;
     ptrdiff_t count;
     uint64_t fixed_sums[BLOCK_SIZE];
     uint64_t checksum;
@@ -73,19 +72,6 @@ INLINE void prefetch_ahead(const void *data, int byte_count) {
     }
 }
 
-INLINE UnalignedInt64 *get_fixed_block(Vector fixed, ptrdiff_t block) {
-    return (UnalignedInt64 *)fixed.data + block * BLOCK_SIZE;
-}
-
-/* The kernels skip the arithmetic of zero blocks, with bit-identical results. */
-INLINE bool is_zero(const void *data, ptrdiff_t byte_count) {
-    uint32_t bits = 0;
-    _Pragma("GCC unroll 8") for (ptrdiff_t i = 0; i < byte_count / 4; i++) {
-        bits |= ((const UnalignedUint32 *)data)[i];
-    }
-    return !bits;
-}
-
 INLINE char *get_block(Vector vector, ptrdiff_t block) {
     return vector.data + block * BLOCK_SIZE * vector.item_bytes;
 }
@@ -100,10 +86,6 @@ INLINE void prefetch_block(Vector vector, ptrdiff_t block) {
 /* Only whole float32 blocks are skipped, because a constant length makes the test cheap. */
 INLINE bool is_skippable(Vector vector, ptrdiff_t block) {
     return vector.item_bytes == sizeof(float) && (block + 1) * BLOCK_SIZE <= vector.size;
-}
-
-INLINE bool is_zero_block(Vector vector, ptrdiff_t block) {
-    return is_skippable(vector, block) && is_zero(get_block(vector, block), FLOAT_BLOCK_BYTES);
 }
 
 /* Values beyond the end of `source` are zero. */
@@ -137,17 +119,7 @@ INLINE void store_block(Vector target, ptrdiff_t block, const double *restrict v
     if (count < BLOCK_SIZE) memcpy(destination, padded, count * target.item_bytes);
 }
 
-/* Store the low 4 or 8 `bits` of each value. The first value of a byte is in its low bits. */
-INLINE void store_small_integers(uint8_t *restrict data, const uint8_t *values, int bits) {
-    if (bits == 8) {
-        memcpy(data, values, BLOCK_SIZE);
-        return;
-    }
-    const UnalignedInt16 *pairs = (const void *)values;
-    for (int i = 0; i < BLOCK_SIZE / 2; i++) data[i] = (pairs[i] & 0xF) | (pairs[i] >> 4 & 0xF0);
-}
-
-/* Undo `store_small_integers`, and extend the signs. */
+/* Extend the signs of 4 or 8 `bits`. The first value of a byte is in its low bits. */
 INLINE void load_small_integers(int8_t *restrict values, const uint8_t *data, int bits) {
     if (bits == 8) {
         memcpy(values, data, BLOCK_SIZE);

@@ -14,6 +14,8 @@
 #define MIN_RELEASE_SIZE (1 << 18)
 
 #define MAX_BUFFER_COUNT 6
+/* A sum keeps three words for each term on the stack. */
+#define MAX_TERM_COUNT 8192
 
 #define RUN(size, statement)                                                          \
     do {                                                                              \
@@ -87,18 +89,21 @@ static bool is_mantissa_width(double bits) {
     return bits == 4 || bits == 8 || bits == 16 || bits == 64;
 }
 
-static Share create_share(Vector encoded, Py_ssize_t size, int64_t factor) {
-    return (Share){(uint8_t *)encoded.data, size / BLOCK_SIZE, factor};
-}
-
-static bool check_share(Vector encoded, Py_ssize_t size) {
-    if (size >= 0 && size % BLOCK_SIZE == 0 && encoded.size && is_mantissa_width(encoded.data[0]) &&
-        encoded.size == count_share_bytes(size / BLOCK_SIZE, encoded.data[0])) {
-        return true;
+/* Its `data` is NULL, with an exception set, unless `encoded` has the blocks of `size` values. */
+static Share create_share(Vector encoded, double size, double width, Vector indexes) {
+    if (size >= 0 && size < 0x1p48 && width >= 1 && width <= BLOCK_SIZE && encoded.size) {
+        Share share = {(uint8_t *)encoded.data, 0, (void *)indexes.data, width};
+        int bits = share.data[0];
+        share.block_count = ((ptrdiff_t)size + share.width - 1) / share.width;
+        if (is_mantissa_width(bits) && share.width * bits % 8 == 0 &&
+            encoded.size == count_share_bytes(share.block_count, bits, share.width) &&
+            (!indexes.data || indexes.size == share.block_count)) {
+            return share;
+        }
     }
     const char *message = "a share of %zd bytes does not encode %zd values";
-    PyErr_Format(PyExc_ValueError, message, encoded.size, size);
-    return false;
+    PyErr_Format(PyExc_ValueError, message, encoded.size, (Py_ssize_t)MIN(size, 0x1p48));
+    return (Share){0};
 }
 
 static PyObject *create_sketch(Totals totals) {
@@ -107,16 +112,6 @@ static PyObject *create_sketch(Totals totals) {
     }
     Py_ssize_t byte_count = sizeof totals.fixed_sums;
     return Py_BuildValue("Ky#", (unsigned long long)totals.checksum, totals.fixed_sums, byte_count);
-}
-
-TASK(sketch_vector) {
-    Share share = {NULL, vectors[0].size / BLOCK_SIZE};
-    compute_sketch(range, totals, share, vectors[0]);
-}
-
-BIND(sketch_vector, "i") {
-    REQUIRE(vectors[0].size % BLOCK_SIZE == 0);
-    return create_sketch(RUN_BLOCKS(sketch_vector, vectors[0].size));
 }
 
 BIND(add_sketches, "bbn") {
@@ -129,52 +124,82 @@ BIND(add_sketches, "bbn") {
     return PyBytes_FromStringAndSize((char *)sums, byte_count);
 }
 
-TASK(sketch_share) {
-    Share share = create_share(vectors[0], numbers[0], 1);
-    compute_sketch(range, totals, share, (Vector){0});
-}
+/* These tasks get a Share or a Sum as the data of their first vector. */
+#define RUN_SHARE(name, argument, share, values)                            \
+    run_items(                                                              \
+        name##_task, (Vector[]){{(char *)&argument}, values}, numbers,      \
+        share.block_count, share.block_count * share.width                  \
+    )
 
-BIND(sketch_share, "bn") {
-    if (!check_share(vectors[0], numbers[0])) return NULL;
-    return create_sketch(RUN_BLOCKS(sketch_share, numbers[0]));
-}
+TASK(sketch_share) { sketch_share(range, totals, *(Share *)vectors[0].data); }
 
-TASK(add_share) {
-    add_share(range, totals, vectors[0], create_share(vectors[1], vectors[0].size, numbers[0]));
-}
-
-BIND(add_share, "Ibn") {
-    if (!check_share(vectors[1], vectors[0].size)) return NULL;
-    return PyLong_FromUnsignedLongLong(RUN_BLOCKS(add_share, vectors[0].size).used_bits);
-}
-
-TASK(add_scaled_share) {
-    Share share = create_share(vectors[1], vectors[0].size, numbers[0]);
-    add_scaled_share(range, totals, vectors[0], share, numbers[1], numbers[2]);
-}
-
-BIND(add_scaled_share, "Ibnnn") {
-    REQUIRE(numbers[1] >= 0 && numbers[1] + 1 <= numbers[2] && numbers[2] < 0x1p18);
-    if (!check_share(vectors[1], vectors[0].size)) return NULL;
-    Totals totals = RUN_BLOCKS(add_scaled_share, vectors[0].size);
-    unsigned long long used_bits = totals.used_bits, checksum = totals.checksum;
-    return Py_BuildValue("KK", used_bits, checksum);
+BIND(sketch_share, "binn") {
+    Share share = create_share(vectors[0], numbers[0], numbers[1], vectors[1]);
+    return share.data ? create_sketch(RUN_SHARE(sketch_share, share, share, vectors[0])) : NULL;
 }
 
 TASK(encode_share) {
-    uint8_t *share = (uint8_t *)vectors[0].data;
-    encode_share(range, share, vectors[1], vectors[2], numbers[0], numbers[1], numbers[2]);
+    encode_share(range, *(Share *)vectors[0].data, vectors[1], numbers[1], numbers[2]);
 }
 
-BIND(encode_share, "Bfinnn") {
-    Vector share = vectors[0], values = vectors[1], balance = vectors[2];
-    double bits = numbers[1];
-    REQUIRE(is_mantissa_width(bits) && values.size % BLOCK_SIZE == 0);
-    REQUIRE(!balance.data || balance.size == values.size);
-    REQUIRE(share.size == count_share_bytes(values.size / BLOCK_SIZE, bits));
-    share.data[0] = bits;
-    RUN_BLOCKS(encode_share, values.size);
+BIND(encode_share, "Bfnnn") {
+    REQUIRE(fabs(numbers[2]) <= 1);
+    Share share = create_share(vectors[0], vectors[1].size, numbers[0], (Vector){0});
+    if (!share.data) return NULL;
+    RUN_SHARE(encode_share, share, share, vectors[1]);
     Py_RETURN_NONE;
+}
+
+TASK(decode_values) { decode_values(range, vectors[1], *(Share *)vectors[0].data, numbers[1]); }
+
+BIND(decode_values, "Fbnn") {
+    Share share = create_share(vectors[1], vectors[0].size, numbers[0], (Vector){0});
+    if (!share.data) return NULL;
+    RUN_SHARE(decode_values, share, share, vectors[0]);
+    Py_RETURN_NONE;
+}
+
+TASK(sum_shares) { sum_shares(range, totals, (Sum *)vectors[0].data); }
+
+/* Parse (share, size, indexes, shift, numerator). The caller releases the two `buffers`. */
+static bool parse_term(Term *term, Py_buffer *buffers, PyObject *item, int width, bool is_output) {
+    const char *format = is_output ? "w*nz*iK" : "y*nz*iK";
+    Py_ssize_t size;
+    int shift;
+    unsigned long long numerator;
+    if (!PyArg_ParseTuple(item, format, &buffers[0], &size, &buffers[1], &shift, &numerator)) {
+        return false;
+    }
+    Vector encoded = {buffers[0].buf, buffers[0].len}, indexes = {buffers[1].buf, buffers[1].len / 8};
+    *term = (Term){create_share(encoded, size, width, indexes), numerator};
+    term->share.shift = shift & 63;
+    return term->share.data;
+}
+
+/* The first item of `items` is the output, whose numerator is the denominator of the others. */
+static PyObject *call_sum_shares(PyObject *_, PyObject *const *arguments, Py_ssize_t count) {
+    REQUIRE(count == 3 && PyList_Check(arguments[0]));
+    Py_ssize_t item_count = PyList_Size(arguments[0]);
+    int width = PyLong_AsLong(arguments[1]);
+    double dither = PyFloat_AsDouble(arguments[2]), *numbers = NULL;
+    REQUIRE(item_count >= 2 && item_count <= MAX_TERM_COUNT && fabs(dither) <= 1);
+    Term *terms = PyMem_Calloc(item_count, sizeof(Term));
+    Py_buffer *buffers = PyMem_Calloc(2 * item_count, sizeof(Py_buffer));
+    PyObject *result = NULL;
+    bool is_valid = (terms && buffers) || PyErr_NoMemory();
+    for (Py_ssize_t i = 0; i < item_count && is_valid && !PyErr_Occurred(); i++) {
+        is_valid = parse_term(&terms[i], &buffers[2 * i], PyList_GetItem(arguments[0], i), width, !i);
+    }
+    if (is_valid && !PyErr_Occurred()) {
+        Sum sum = {terms[0].share, terms + 1, item_count - 1, terms[0].numerator, dither};
+        Totals totals = RUN_SHARE(sum_shares, sum, sum.output, (Vector){0});
+        unsigned long long rounding = totals.checksum, clipping = totals.fixed_sums[0];
+        result = Py_BuildValue("dKK", from_bits(totals.magnitude_bits), rounding, clipping);
+    }
+    for (Py_ssize_t i = 0; buffers && i < 2 * item_count; i++) PyBuffer_Release(&buffers[i]);
+    PyMem_Free(terms);
+    PyMem_Free(buffers);
+    return result;
 }
 
 TASK(scan_vector) { scan_vector(range, totals, vectors[0]); }
@@ -326,8 +351,8 @@ BIND(decode_floats, "Fbnniff") {
     REQUIRE(output.item_bytes == 4 && start >= 0 && start + output.size <= size && size < 0x1p48);
     REQUIRE(model.item_bytes == 4 && model.size == output.size);
     REQUIRE(scales.item_bytes == 4 && scales.size == offsets.size);
-    if (!check_share(vectors[1], size)) return NULL;
-    Share share = {.data = (uint8_t *)vectors[1].data, .block_count = size / BLOCK_SIZE};
+    Share share = create_share(vectors[1], size, BLOCK_SIZE, (Vector){0});
+    if (!share.data) return NULL;
     DotProducts products = decode_floats((void *)output.data, share, start, model);
     for (ptrdiff_t i = 0; i < offsets.size; i++) {
         int64_t offset = ((UnalignedInt64 *)offsets.data)[i];
@@ -370,8 +395,6 @@ BIND(sum_squares, "f") {
 #define METHOD(name) {#name, (PyCFunction)(void (*)(void))call_##name, METH_FASTCALL, NULL}
 
 static PyMethodDef methods[] = {
-    METHOD(add_scaled_share),
-    METHOD(add_share),
     METHOD(add_sketches),
     METHOD(add_to_table),
     METHOD(apply_moments),
@@ -385,7 +408,8 @@ static PyMethodDef methods[] = {
     METHOD(scan_vector),
     METHOD(scatter_words),
     METHOD(sketch_share),
-    METHOD(sketch_vector),
+    METHOD(sum_shares),
+    METHOD(decode_values),
     METHOD(split_rows),
     METHOD(multiply_matrices),
     METHOD(decompose_symmetric),

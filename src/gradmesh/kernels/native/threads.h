@@ -46,7 +46,6 @@ static int count_threads(void) {
 
 static void add_totals(Totals *sum, const Totals *term) {
     sum->magnitude_bits = MAX(sum->magnitude_bits, term->magnitude_bits);
-    sum->used_bits |= term->used_bits;
     sum->count += term->count;
     FOR_EACH_LANE(i) sum->fixed_sums[i] += term->fixed_sums[i];
     sum->checksum += term->checksum;

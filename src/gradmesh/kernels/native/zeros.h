@@ -6,6 +6,14 @@
 #define LINE_WORDS 8
 #define LINE_BYTES 64
 
+INLINE bool is_zero(const void *data, ptrdiff_t byte_count) {
+    uint32_t bits = 0;
+    _Pragma("GCC unroll 8") for (ptrdiff_t i = 0; i < byte_count / 4; i++) {
+        bits |= ((const UnalignedUint32 *)data)[i];
+    }
+    return !bits;
+}
+
 /* Set the bitmap, and count the nonzero words. */
 KERNEL void mark_words(Range lines, Totals *totals, Vector bitmap, const UnalignedInt64 *words) {
     ptrdiff_t count = 0;

@@ -19,7 +19,7 @@ from gradmesh.protocol.progress.job_log import JobLog
 from gradmesh.protocol.progress.job_state import JobState, StoredEntry, encode_job_state
 from gradmesh.protocol.progress.ledger import RestoreUpdate, StepUpdate
 from gradmesh.protocol.progress.stored_state import StoredState
-from gradmesh.protocol.reduce.blocks import decode_mean
+from gradmesh.protocol.reduce.blocks import decode_mean, decode_rows
 from gradmesh.protocol.wire.actions import ActionSink, Compute, Log
 from gradmesh.protocol.wire.checkpoints import Checkpoint, read_checkpoint, write_checkpoint
 from gradmesh.protocol.wire.entries import CheckpointId, Entry, EntryId
@@ -56,7 +56,8 @@ def _create_step(entry: Entry, item: StoredEntry, owner: Owner) -> Step:
     assert round_sum and vector and isinstance(update, StepUpdate)
     mean = decode_mean(vector, round_sum.weight, owner.parameter_count, np.dtype(owner.dtype))
     settings = vector.usage, round_sum.hyperparameters, update.owner_factors
-    return Step(mean, update.position, item.step_index, *settings)
+    tables = decode_rows(vector, round_sum.weight, mean.dtype)
+    return Step(mean, update.position, item.step_index, *settings, tables)
 
 
 class Replica:

@@ -1,25 +1,52 @@
 """Float vectors as shares: blocks of integer mantissas, each with one exponent."""
 
 import math
+from collections.abc import Sequence
 
 import numpy as np
-from numpy.typing import DTypeLike
+from numpy.typing import DTypeLike, NDArray
 
-from gradmesh.arrays import BLOCK_SIZE, Buffer, FixedVector, FloatVector
-from gradmesh.buffers import allocate_array
-from gradmesh.kernels.shares import FIXED_POINT_SCALE, add_share, count_share_bytes, encode_share
-from gradmesh.kernels.sketches import Sketch, sketch_share
+from gradmesh.arrays import BLOCK_SIZE, Buffer, FloatVector
+from gradmesh.kernels.shares import Blocks, count_share_bytes, decode_values, encode_share
+from gradmesh.kernels.sketches import Sketch, sketch_blocks
 from gradmesh.kernels.vectors import compute_magnitude
-from gradmesh.protocol.wire.settings import MAX_GRADIENT_VALUE
-from gradmesh.protocol.wire.vectors import MAX_VECTOR_SHIFT, Vector
+from gradmesh.protocol.wire.layout import TableRows, VectorLayout
+from gradmesh.protocol.wire.settings import MAX_GRADIENT_VALUE, TrackingConfig
+from gradmesh.protocol.wire.vectors import (
+    MAX_VECTOR_SHIFT,
+    Rows,
+    Vector,
+    encode_gaps,
+    find_block_width,
+)
 
-# Sums are few, so they are never coarser than this.
-MIN_SUM_BITS = 16
+# A part of the model with fewer values has these bits, because its bytes cost no time.
+MIN_LARGE_SIZE, SMALL_PART_BITS = 2**19, 16
 _GOLDEN_RATIO = (5**0.5 - 1) / 2
+# The checksum gives the blocks of each table their own multipliers.
+_TABLE_INDEX_BITS = 44
 
 
-def compute_sum_bits(share_bits: int) -> int:
-    return max(MIN_SUM_BITS, share_bits)
+def select_bits(configured_bits: int | None, size: int, row_width: int | None = None) -> int:
+    """Return the bits for the dense part, or with `row_width` for a table, of `size` values.
+
+    Sums are few, so they have at least the result for None. journal/rows-in-use.md
+    """
+    large_bits = 4 if row_width else 8
+    bits = configured_bits or (large_bits if size >= MIN_LARGE_SIZE else SMALL_PART_BITS)
+    return max(bits, 8) if row_width and find_block_width(row_width) % 2 else bits
+
+
+def list_push_bits(tracking: TrackingConfig, layout: VectorLayout) -> list[int]:
+    """Return the bits of the dense part of a worker's total, then those of each table."""
+    bits = tracking.table_bits or tracking.share_bits
+    table_bits = (select_bits(bits, t.row_count * t.width, t.width) for t in layout.tables)
+    return [select_bits(tracking.share_bits, layout.dense_size), *table_bits]
+
+
+def list_min_sum_bits(vector: Vector, parameter_count: int) -> list[int]:
+    table_bits = (select_bits(None, t.row_count * t.width, t.width) for t in vector.tables)
+    return [select_bits(None, _count_dense_values(vector, parameter_count)), *table_bits]
 
 
 def compute_padded_size(parameter_count: int) -> int:
@@ -27,7 +54,7 @@ def compute_padded_size(parameter_count: int) -> int:
 
 
 def compute_dither(index: int, entry_index: int) -> float:
-    """Return the offset that worker `index` adds to its mantissas before it rounds them.
+    """Return the rotation of the offsets that worker `index` adds to mantissas before rounding.
 
     The offsets of successive rounds cover (-0.5, 0.5) evenly. So a value far below the largest
     of its block is transmitted on average, while rounding to nearest would always drop it.
@@ -35,48 +62,120 @@ def compute_dither(index: int, entry_index: int) -> float:
     return (index + entry_index + 1) * _GOLDEN_RATIO % 1 - 0.5
 
 
-def create_balance(parameter_count: int) -> FixedVector:
-    balance = allocate_array(compute_padded_size(parameter_count), np.dtype(np.int64))
-    balance.fill(0)
-    return balance
+def compute_shift(magnitude: float) -> int:
+    return min(max(0, math.frexp(magnitude / MAX_GRADIENT_VALUE)[1]), MAX_VECTOR_SHIFT)
 
 
 def encode_vector(
     values: FloatVector, bits: int, dither: float = 0.0, scale: float = 1.0
 ) -> Vector:
-    """Encode `scale * values`, which must be finite."""
-    _, exponent = math.frexp(scale * compute_magnitude(values) / MAX_GRADIENT_VALUE)
-    shift = min(max(0, exponent), MAX_VECTOR_SHIFT)
-    padded = allocate_array(compute_padded_size(len(values)), values.dtype)
-    padded[: len(values)], padded[len(values) :] = values, 0
-    return Vector(encode_share(padded, bits, scale=scale / 2**shift, dither=dither), shift)
+    """Encode `scale * values`, which must be finite, as a vector without tables."""
+    shift = compute_shift(scale * compute_magnitude(values))
+    return Vector(encode_share(values, bits, scale / 2**shift, dither), shift)
+
+
+def encode_parts(
+    dense: FloatVector,
+    tables: Sequence[TableRows],
+    layout: VectorLayout,
+    bits: Sequence[int],
+    dither: float = 0.0,
+    scale: float = 1.0,
+    magnitude: float | None = None,
+) -> Vector:
+    """Encode the parts times `scale`. `magnitude` is the result of `measure_parts`, if known."""
+    shift = compute_shift(scale * (magnitude or measure_parts(dense, tables)))
+    scale, encoded = scale / 2**shift, []
+    for table, rows, row_bits in zip(layout.tables, tables, bits[1:], strict=True):
+        share = encode_share(rows.values, row_bits, scale, dither, find_block_width(table.width))
+        encoded.append(Rows(table.row_count, table.width, encode_gaps(rows.indexes), share))
+    return Vector(encode_share(dense, bits[0], scale, dither), shift, tables=tuple(encoded))
+
+
+def measure_parts(dense: FloatVector, tables: Sequence[TableRows]) -> float:
+    """Return the largest absolute value. It is not finite if any value is not."""
+    magnitudes = [compute_magnitude(values) for values in (dense, *(t.values for t in tables))]
+    return next((value for value in magnitudes if math.isnan(value)), max(magnitudes))
 
 
 def decode_mean(
     vector: Vector, weight: float, parameter_count: int, dtype: DTypeLike
 ) -> FloatVector:
-    """Return the values of `vector` divided by `weight`, with the same bits on every machine."""
-    balance, mean = (
-        create_balance(parameter_count),
-        allocate_array(parameter_count, np.dtype(dtype)),
-    )
-    add_share(balance, vector.share)
-    np.multiply(balance[:parameter_count], 2**vector.shift / FIXED_POINT_SCALE / weight, out=mean)
-    return mean
+    """Return the dense part divided by `weight`, with the same bits on every machine."""
+    size = _count_dense_values(vector, parameter_count)
+    return decode_values(Blocks(vector.share, size, shift=vector.shift), weight, dtype)
+
+
+def decode_rows(vector: Vector, weight: float, dtype: DTypeLike) -> tuple[TableRows, ...]:
+    """Return the tables, as `decode_mean` does the dense part."""
+    tables = []
+    for rows in vector.tables:
+        blocks = Blocks(
+            rows.share, len(rows.indexes) * rows.width, rows.block_width, None, vector.shift
+        )
+        values = decode_values(blocks, weight, dtype).reshape(-1, rows.width)
+        tables.append(TableRows(rows.indexes, values))
+    return tuple(tables)
+
+
+def expand_vector(vector: Vector, layout: VectorLayout) -> Vector:
+    """Return a vector without tables. Its cost is in proportion to the whole model."""
+    if not vector.tables:
+        return vector
+    dense = decode_mean(vector, 1, layout.parameter_count, np.float32)
+    values = layout.join_values(dense, decode_rows(vector, 1, np.float32))
+    return encode_vector(values, SMALL_PART_BITS)
+
+
+def list_blocks(vector: Vector, parameter_count: int) -> list[Blocks]:
+    """Return the dense part, then each table."""
+    parts = [Blocks(vector.share, _count_dense_values(vector, parameter_count), shift=vector.shift)]
+    for number, rows in enumerate(vector.tables):
+        size, indexes = len(rows.indexes) * rows.width, _number_blocks(rows, number)
+        parts.append(Blocks(rows.share, size, rows.block_width, indexes, vector.shift))
+    return parts
 
 
 def check_share(share: Buffer, parameter_count: int, widths: tuple[int, ...]) -> None:
     """Raise ValueError unless `share` has one of the mantissa `widths`, and the right length."""
-    size = compute_padded_size(parameter_count)
-    if not share or share[0] not in widths or len(share) != count_share_bytes(size, share[0]):
+    is_valid = share and share[0] in widths
+    if not is_valid or len(share) != count_share_bytes(parameter_count, share[0]):
         raise ValueError(f"a share of {len(share)} bytes does not encode {parameter_count} values")
+
+
+def check_vector(vector: Vector, layout: VectorLayout, tracking: TrackingConfig) -> None:
+    """Raise ValueError unless its shape and bits are a total's or a sum's.
+
+    `sketch_vector` checks the lengths and the values of the tables.
+    """
+    if [(t.row_count, t.width) for t in vector.tables] != [t[1:] for t in layout.tables]:
+        raise ValueError(f"a vector has {len(vector.tables)} tables that are not the model's")
+    sum_bits = list_min_sum_bits(vector, layout.parameter_count)
+    dense_widths, *table_widths = (
+        (bits, max(bits, min_bits))
+        for bits, min_bits in zip(list_push_bits(tracking, layout), sum_bits, strict=True)
+    )
+    check_share(vector.share, layout.dense_size, dense_widths)
+    for rows, widths in zip(vector.tables, table_widths, strict=True):
+        if len(rows.gaps) > rows.row_count or (rows.indexes[-1:] >= rows.row_count).any():
+            raise ValueError(f"a vector has a row beyond the {rows.row_count} of its table")
+        if not (rows.share and rows.share[0] in widths):
+            raise ValueError(f"the values of a table do not have {widths[0]} bits")
 
 
 def sketch_vector(vector: Vector | None, parameter_count: int) -> Sketch:
     """Return the sketch of the values, modulo 2**64. Raise ValueError if one is out of range."""
     if vector is None:
         return Sketch()
-    sketch = sketch_share(vector.share, compute_padded_size(parameter_count))
-    for _ in range(vector.shift):
-        sketch += sketch
-    return sketch
+    first, *others = map(sketch_blocks, list_blocks(vector, parameter_count))
+    return sum(others, first)
+
+
+def _count_dense_values(vector: Vector, parameter_count: int) -> int:
+    return parameter_count - sum(rows.row_count * rows.width for rows in vector.tables)
+
+
+def _number_blocks(rows: Rows, table_number: int) -> NDArray[np.int64]:
+    count = rows.width // rows.block_width
+    first_blocks = np.arange(count) + ((table_number + 1) << _TABLE_INDEX_BITS)
+    return ((rows.indexes * count if count > 1 else rows.indexes)[:, None] + first_blocks).ravel()

@@ -14,12 +14,11 @@ import numpy as np
 
 from gradmesh.arrays import FloatVector
 from gradmesh.kernels.matrices import sum_squares
-from gradmesh.kernels.sketches import sketch_share
 from gradmesh.protocol.reduce.blocks import (
     check_share,
-    compute_padded_size,
     decode_mean,
     encode_vector,
+    sketch_vector,
 )
 from gradmesh.protocol.reduce.clipping import ClipInput, compute_clip, create_clip_input
 from gradmesh.protocol.reduce.context import RoundContext
@@ -54,7 +53,7 @@ def check_calibration(calibration: Calibration, max_weight: float, parameter_cou
         raise ValueError(f"a calibration has the weight {calibration.weight:g} of {max_weight:g}")
     for share in (calibration.share, calibration.model_share):
         check_share(share, parameter_count, (_BITS,))
-        sketch_share(share, compute_padded_size(parameter_count))
+        sketch_vector(Vector(share), parameter_count)
 
 
 def merge_calibrations(pushes: Sequence[Push], context: RoundContext) -> Calibration | None:

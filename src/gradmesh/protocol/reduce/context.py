@@ -5,6 +5,7 @@ from dataclasses import dataclass
 from gradmesh.protocol.consensus.roster import Roster
 from gradmesh.protocol.reduce.clip_state import ClipState
 from gradmesh.protocol.wire.entries import TERMS_PER_VERSION, EntryId
+from gradmesh.protocol.wire.layout import VectorLayout, create_vector_layout
 from gradmesh.protocol.wire.plans import RoundPlan
 from gradmesh.protocol.wire.settings import ProtocolSettings
 
@@ -25,6 +26,10 @@ class RoundContext:
     plan: RoundPlan
     clip_state: ClipState
     present_mask: int = 0
+
+    @property
+    def layout(self) -> VectorLayout:
+        return create_vector_layout(self.settings.tensors, self.parameter_count)
 
     @property
     def is_reconfiguring(self) -> bool:

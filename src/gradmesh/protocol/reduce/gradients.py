@@ -9,11 +9,17 @@ import numpy as np
 
 from gradmesh.errors import DivergenceError, InputError
 from gradmesh.kernels.matrices import sum_squares
-from gradmesh.kernels.vectors import compute_magnitude
-from gradmesh.protocol.reduce.blocks import compute_dither, encode_vector, sketch_vector
+from gradmesh.protocol.reduce.blocks import (
+    compute_dither,
+    encode_parts,
+    list_push_bits,
+    measure_parts,
+    sketch_vector,
+)
 from gradmesh.protocol.reduce.calibration import encode_calibration, needs_calibration
 from gradmesh.protocol.reduce.context import RoundContext
 from gradmesh.protocol.reduce.summaries import compute_vector_digest
+from gradmesh.protocol.wire.layout import TableRows
 from gradmesh.protocol.wire.learning import Gradient, GradientTask, Learner
 from gradmesh.protocol.wire.pushes import Contribution, Total
 from gradmesh.protocol.wire.vectors import Calibration
@@ -25,12 +31,17 @@ _MAX_ATTEMPTS = 20
 def compute_contribution(
     learner: Learner, task: GradientTask, index: int, context: RoundContext
 ) -> Contribution:
-    limit = context.settings.max_gradient_value
-    calibration = _compute_calibration(learner, task, limit) if needs_calibration(context) else None
-    gradient, vector = _compute_gradient(learner, task, limit, _MAX_ATTEMPTS), None
+    limit, layout = context.settings.max_gradient_value, context.layout
+    calibration = (
+        _compute_calibration(learner, task, context) if needs_calibration(context) else None
+    )
+    (gradient, magnitude), vector = _compute_gradient(learner, task, limit, _MAX_ATTEMPTS), None
     if gradient.values is not None:
-        bits, dither = context.settings.tracking.share_bits, compute_dither(index, task.position)
-        vector = encode_vector(gradient.values, bits, dither, gradient.weight)
+        bits = list_push_bits(context.settings.tracking, layout)
+        dither = compute_dither(index, task.position)
+        vector = encode_parts(
+            gradient.values, gradient.tables, layout, bits, dither, gradient.weight, magnitude
+        )
         vector = msgspec.structs.replace(vector, usage=gradient.usage, calibration=calibration)
     total = Total(
         context.plan.model_number,
@@ -46,32 +57,36 @@ def compute_contribution(
         has_expired_rows=gradient.has_expired_rows,
     )
     if context.roster.is_defended and gradient.values is not None:
-        length = total.weight * math.sqrt(sum_squares(gradient.values))
+        parts = gradient.values, *(rows.values for rows in gradient.tables)
+        length = total.weight * math.sqrt(sum(map(sum_squares, parts)))
         total = msgspec.structs.replace(total, length=length, digest=compute_vector_digest(vector))
     return Contribution(total, vector)
 
 
-def _compute_calibration(learner: Learner, task: GradientTask, limit: float) -> Calibration | None:
+def _compute_calibration(
+    learner: Learner, task: GradientTask, context: RoundContext
+) -> Calibration | None:
     task = GradientTask(task.step_index, 1, task.position, has_zero_labels=True)
     # A ranking loss needs both labels. Any other error recurs with the true labels.
     with suppress(Exception):
-        gradient = _compute_gradient(learner, task, limit, 1)
+        gradient, _ = _compute_gradient(learner, task, context.settings.max_gradient_value, 1)
         if gradient.values is not None:
             model = learner.get_parameters().copy()
             for part in gradient.buffer_slices:
                 model[part] = 0
-            return encode_calibration(float(gradient.weight), gradient.values, model)
+            values = context.layout.join_values(gradient.values, gradient.tables)
+            return encode_calibration(float(gradient.weight), values, model)
     return None
 
 
 def _compute_gradient(
     learner: Learner, task: GradientTask, limit: float, attempt_count: int
-) -> Gradient:
-    """Skip non-finite gradients. Skipping large ones would change the objective."""
+) -> tuple[Gradient, float]:
+    """Also return its magnitude. Skipping a large but finite one would change the objective."""
     for _ in range(attempt_count):
         gradient = learner.compute_gradient(task)
         if gradient.values is None:
-            return gradient
+            return gradient, 0.0
         if gradient.weight == 0:
             raise InputError(
                 "this worker has rows, but was provisioned with none, so its weight "
@@ -80,9 +95,10 @@ def _compute_gradient(
                 "`gradmesh members add` with its shard"
             )
         values = np.ascontiguousarray(gradient.values)
-        magnitude = gradient.weight * compute_magnitude(values)
+        tables = [TableRows(t.indexes, np.ascontiguousarray(t.values)) for t in gradient.tables]
+        magnitude = gradient.weight * (unweighted := measure_parts(values, tables))
         if magnitude < limit:
-            return replace(gradient, values=values)
+            return replace(gradient, values=values, tables=tables), unweighted
         if math.isfinite(magnitude):
             raise DivergenceError(
                 f"a gradient in round {task.position} has the weighted value {magnitude:g}, above "

@@ -1,6 +1,5 @@
 """Recomputes a round's total from the vectors in the workers' own logs, for the offline audit."""
 
-import statistics
 from collections import defaultdict
 from collections.abc import Iterable, Mapping
 from contextlib import suppress
@@ -8,8 +7,9 @@ from operator import attrgetter
 from typing import NamedTuple
 
 from gradmesh.kernels.sketches import Sketch
-from gradmesh.protocol.reduce.blocks import check_share, sketch_vector
-from gradmesh.protocol.reduce.summing import add_vectors, is_conserved
+from gradmesh.protocol.reduce.addition import add_vectors
+from gradmesh.protocol.reduce.blocks import sketch_vector
+from gradmesh.protocol.reduce.summing import is_conserved
 from gradmesh.protocol.wire.pushes import Contribution, Push, RoundInput, Total
 from gradmesh.protocol.wire.vectors import Vector
 
@@ -42,7 +42,6 @@ def replay_total(
         pushes[index] = Push(round_input.parent, (envelope,), vector)
     for envelope in envelopes[1:]:
         children[votes[envelope.index].parent].append(envelope.index)
-    bits = statistics.mode([push.vector.share[0] for push in pushes.values() if push.vector] or [0])
     clips = {(envelopes[c.start].index, c.stop - c.start): c.numerator for c in round_input.clips}
 
     def list_inputs(index: int) -> list[Push]:
@@ -52,7 +51,7 @@ def replay_total(
         keys = ((push.sender, len(push.envelopes)) for push in inputs if len(inputs) > 1)
         numerators, vector = {key[0]: clips[key] for key in keys if key in clips}, None
         if summed := [push for push in inputs if push.vector]:
-            vector, _ = add_vectors(summed, numerators, parameter_count, bits, round_input.position)
+            vector, _ = add_vectors(summed, numerators, parameter_count, round_input.position)
         return Push(round_input.parent, tuple(e for p in inputs for e in p.envelopes), vector)
 
     inputs = list_inputs(envelopes[0].index)
@@ -76,6 +75,6 @@ def _find_vector(
     for item in logged:
         with suppress(ValueError):
             if get_key(item.total) == get_key(total) and item.vector:
-                check_share(item.vector.share, parameter_count, tuple(item.vector.share[:1]))
+                sketch_vector(item.vector, parameter_count)
                 return item.vector
     return None

@@ -16,17 +16,8 @@ from msgspec import msgpack
 from msgspec.structs import replace
 
 from gradmesh.kernels.hashing import MASK_64
-from gradmesh.kernels.shares import MAX_SHARE_BITS, add_scaled_share, add_share, encode_share
-from gradmesh.kernels.sketches import compute_checksum
-from gradmesh.protocol.reduce.blocks import (
-    check_share,
-    compute_dither,
-    compute_sum_bits,
-    create_balance,
-    decode_mean,
-    encode_vector,
-    sketch_vector,
-)
+from gradmesh.protocol.reduce.addition import INVERSE_DENOMINATOR, add_vectors
+from gradmesh.protocol.reduce.blocks import check_vector, expand_vector, sketch_vector
 from gradmesh.protocol.reduce.calibration import (
     check_calibration,
     merge_calibrations,
@@ -45,10 +36,6 @@ from gradmesh.protocol.reduce.summaries import (
 )
 from gradmesh.protocol.wire.pushes import CLIP_DENOMINATOR, Clip, Push, RoundInput
 from gradmesh.protocol.wire.vectors import Vector
-
-_INVERSE_DENOMINATOR = pow(CLIP_DENOMINATOR, -1, MASK_64 + 1)
-# The encoder saturates above this, so a larger sum is divided by a power of two first.
-_MAX_ENCODED_BITS = MAX_SHARE_BITS - 3
 
 
 class RoundTotal(NamedTuple):
@@ -77,8 +64,7 @@ def check_push(push: Push, context: RoundContext) -> None:
     if bool(vector) != bool(push.weights):
         raise ValueError("a push must have a vector exactly if one of its totals has a weight")
     if vector:
-        bits = settings.tracking.share_bits
-        check_share(vector.share, count, (bits, compute_sum_bits(bits)))
+        check_vector(vector, context.layout, settings.tracking)
         if len(vector.usage) > count:
             raise ValueError(
                 f"a push has {len(vector.usage)} bytes of usage for {count} parameters"
@@ -107,17 +93,18 @@ def compute_sum(pushes: Sequence[Push], context: RoundContext) -> Sum:
             context, clip_state=replace(context.clip_state, calibration=calibration)
         )
     summed = [push for push in pushes if push.vector]
-    factors, medians, next_averages = compute_clip(list(map(create_clip_input, summed)), context)
+    expanded = summed
+    if context.roster.is_defended:
+        expanded = [
+            replace(p, vector=expand_vector(p.vector, context.layout)) for p in pushes if p.vector
+        ]
+    factors, medians, next_averages = compute_clip(list(map(create_clip_input, expanded)), context)
     pairs = zip(summed, factors, strict=True)
     numerators = {push.sender: int(f * CLIP_DENOMINATOR) for push, f in pairs if f < 1}
     vector, checksum = None, sum(push.rounding_checksum for push in pushes if not push.vector)
     if summed:
         vector, rounding_checksum = add_vectors(
-            summed,
-            numerators,
-            context.parameter_count,
-            context.settings.tracking.share_bits,
-            context.plan.position,
+            summed, numerators, context.parameter_count, context.plan.position
         )
         vector = replace(vector, usage=_merge_usage(summed), calibration=calibration)
         checksum += rounding_checksum
@@ -198,7 +185,7 @@ def sum_signed_checksums(push: Push) -> int:
     expected = np.array(signed, np.uint64)
     for clip in push.clips:
         expected[clip.start : clip.stop] *= np.uint64(
-            clip.numerator * _INVERSE_DENOMINATOR & MASK_64
+            clip.numerator * INVERSE_DENOMINATOR & MASK_64
         )
     return int(expected.sum())
 
@@ -212,39 +199,6 @@ def _list_clips(pushes: Sequence[Push], numerators: dict[int, int]) -> tuple[Cli
         if push.sender in numerators:
             clips.append(Clip(start, stop, numerators[push.sender]))
     return tuple(clips)
-
-
-def add_vectors(
-    pushes: Sequence[Push], numerators: dict[int, int], count: int, share_bits: int, position: int
-) -> tuple[Vector, int]:
-    """Also return the rounding checksum. A single unclipped vector is passed on unchanged."""
-    vectors = [push.vector for push in pushes if push.vector]
-    if len(vectors) == 1 and not numerators:
-        return vectors[0], pushes[0].rounding_checksum
-    balance, bit_length, rounding_checksum = create_balance(count), 0, 0
-    for push, vector in zip(pushes, vectors, strict=True):
-        checksum = push.rounding_checksum
-        if (numerator := numerators.get(push.sender)) is None:
-            bit_length = add_share(balance, vector.share, 1 << vector.shift)
-        else:
-            fraction = numerator, CLIP_DENOMINATOR
-            bit_length, errors = add_scaled_share(balance, vector.share, vector.shift, *fraction)
-            checksum = (numerator * checksum + errors) * _INVERSE_DENOMINATOR
-        rounding_checksum += checksum
-    bits = compute_sum_bits(share_bits)
-    dither = compute_dither(pushes[0].sender + len(pushes), position)
-    if any(vector.shift for vector in vectors):
-        # `balance` may have overflowed.
-        values = np.zeros(count)
-        for push, vector in zip(pushes, vectors, strict=True):
-            factor = numerators.get(push.sender, CLIP_DENOMINATOR) / CLIP_DENOMINATOR
-            values += factor * decode_mean(vector, 1, count, np.float64)
-        result = encode_vector(values, bits, dither)
-    else:
-        shift, zeros = max(0, bit_length - _MAX_ENCODED_BITS), np.zeros(len(balance), np.float32)
-        result = Vector(encode_share(zeros, bits, balance, 2.0**-shift, dither), shift)
-    add_share(balance, result.share, -(1 << result.shift))
-    return result, rounding_checksum + compute_checksum(balance)
 
 
 def _merge_usage(pushes: Sequence[Push]) -> bytes:

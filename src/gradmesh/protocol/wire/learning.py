@@ -10,6 +10,7 @@ from typing import Protocol
 
 from gradmesh.arrays import Buffer, FloatVector
 from gradmesh.protocol.wire.entries import Hyperparameters, Validation
+from gradmesh.protocol.wire.layout import TableRows
 
 
 @dataclass(frozen=True, slots=True)
@@ -45,7 +46,9 @@ class Gradient:
     """The result of a `GradientTask`.
 
     Attributes:
-        values: The mean gradient, which the receiver overwrites and keeps. None without rows.
+        values: The dense part of the mean gradient, as `VectorLayout` defines it. None if the shard
+            has no rows.
+        tables: The rest, with an item for each sparse table.
         next_step_index: The cursor after the minibatches that were consumed.
         weight: The worker's weight in the objective. It is not part of `values`.
         rate: The learning rate of the step at the task's position, in any constant unit.
@@ -67,6 +70,7 @@ class Gradient:
     rejected_file_count: int = 0
     has_expired_rows: bool = False
     buffer_slices: Sequence[slice] = ()
+    tables: Sequence[TableRows] = ()
 
 
 @dataclass(frozen=True, slots=True)
@@ -74,7 +78,8 @@ class Step:
     """One step of the optimizer. All but `step_index` is equal on every worker.
 
     Attributes:
-        gradient: The weighted mean over the contributors. The learner may overwrite and keep it.
+        gradient: The dense part of the weighted mean over the contributors. The learner may
+            overwrite and keep it, and `tables`, which have the rows that any contributor lists.
         position: That of the model before the step. It is below the job's rounds, and can be lower
             than the previous step's if the job was extended.
         step_index: This worker's cursor before the step.
@@ -89,6 +94,7 @@ class Step:
     usage: bytes = b""
     hyperparameters: Hyperparameters | None = None
     owner_factors: Mapping[int, float] = field(default_factory=dict)
+    tables: Sequence[TableRows] = ()
 
 
 @dataclass(frozen=True, slots=True)

@@ -36,7 +36,8 @@ class TrackingConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
     """The [tracking] table of a job."""
 
     smoothing: Annotated[float, Meta(ge=0, lt=1)] = 0.9
-    share_bits: Literal[4, 8, 16, 64] = 16
+    share_bits: Literal[4, 8, 16, 64] | None = None
+    table_bits: Literal[4, 8, 16, 64] | None = None
 
 
 class InfluenceConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -56,6 +57,7 @@ class TensorProfile(Struct, frozen=True, cache_hash=True):
         frequency: The fraction of the data that gives a row a gradient. A bias on a row harms in
             inverse proportion to it.
         row_frequencies: Each row with another frequency, and that frequency.
+        is_sparse: Whether gradients and steps list its rows in use, instead of having all values.
     """
 
     row_count: int
@@ -63,6 +65,7 @@ class TensorProfile(Struct, frozen=True, cache_hash=True):
     is_table: bool = False
     frequency: float = 1.0
     row_frequencies: tuple[tuple[int, float], ...] = ()
+    is_sparse: bool = False
 
 
 class ProtocolSettings(Struct, frozen=True, kw_only=True):

@@ -1,10 +1,13 @@
 """Encoded gradients and their sums, and the digests that stand for them in signed statements."""
 
+from functools import cache, cached_property
 from typing import Annotated
 
+import numpy as np
 from msgspec import Meta, Struct, msgpack
+from numpy.typing import NDArray
 
-from gradmesh.arrays import Buffer
+from gradmesh.arrays import BLOCK_SIZE, Buffer
 from gradmesh.protocol.wire.medians import WorkerMedians
 from gradmesh.protocol.wire.settings import MAX_TOTAL_SHIFT, Quantity
 from gradmesh.protocol.wire.signatures import compute_digest
@@ -13,6 +16,7 @@ from gradmesh.protocol.wire.signatures import compute_digest
 MAX_VECTOR_SHIFT = MAX_TOTAL_SHIFT + 12
 # The unit in which vectors and checkpoints are hashed, so that each can be verified by itself.
 STRIPE_BYTES = 2**22
+_LONG_GAP = 255
 
 
 Shift = Annotated[int, Meta(ge=0, le=MAX_VECTOR_SHIFT)]
@@ -35,31 +39,82 @@ class Calibration(Struct, frozen=True, array_like=True):
     medians: WorkerMedians | None = None
 
 
-class Vector(Struct, frozen=True, array_like=True):
-    """One value for each parameter.
+class Rows(Struct, frozen=True, array_like=True, dict=True):
+    """The rows in use of a table with `row_count` rows of `width` values.
 
     Attributes:
-        share: The values divided by `2**shift`, in the encoding of `kernels.shares`.
+        gaps: The number of unused rows before each. A byte of 255 adds to the next byte.
+        share: Their values, in blocks of `block_width`.
+    """
+
+    row_count: Annotated[int, Meta(ge=0, lt=2**32)]
+    width: Annotated[int, Meta(ge=1, lt=2**24)]
+    gaps: Buffer
+    share: Buffer
+
+    @cached_property
+    def indexes(self) -> NDArray[np.int64]:
+        gaps = np.frombuffer(self.gaps, np.uint8)
+        is_row = gaps < _LONG_GAP
+        indexes = (gaps + is_row).cumsum(dtype=np.int64)[is_row]
+        indexes -= 1
+        return indexes
+
+    @property
+    def block_width(self) -> int:
+        return find_block_width(self.width)
+
+
+class Vector(Struct, frozen=True, array_like=True, dict=True):
+    """A gradient or a sum. Its shares have the values divided by `2**shift`.
+
+    Attributes:
+        share: The dense part, in the encoding of `kernels.shares`.
         usage: `Gradient.usage`. That of a sum is the bitwise OR of its inputs'.
         calibration: Attached in a few rounds of a defended job.
+        tables: The rest, with an item for each sparse table.
     """
 
     share: Buffer
     shift: Shift = 0
     usage: bytes = b""
     calibration: Calibration | None = None
+    tables: tuple[Rows, ...] = ()
 
     @property
     def byte_count(self) -> int:
         attached_bytes = 2 * len(self.calibration.share) if self.calibration else 0
-        return len(self.share) + len(self.usage) + attached_bytes
+        table_bytes = sum(len(rows.gaps) + len(rows.share) for rows in self.tables)
+        return len(self.share) + table_bytes + len(self.usage) + attached_bytes
+
+    @cached_property
+    def stripe_digests(self) -> tuple[bytes, ...]:
+        """The digest of all other fields, and that of each stripe of each share."""
+        shapes = [(rows.row_count, rows.width, rows.gaps, len(rows.share)) for rows in self.tables]
+        metadata = self.shift, self.usage, self.calibration, len(self.share), shapes
+        stripes = (
+            memoryview(share)[start : start + STRIPE_BYTES]
+            for share in (self.share, *(rows.share for rows in self.tables))
+            for start in range(0, len(share), STRIPE_BYTES)
+        )
+        return (compute_digest(msgpack.encode(metadata)), *map(compute_digest, stripes))
 
 
 def compute_stripe_digests(vector: Vector | None) -> tuple[bytes, ...]:
-    """Return the digest of the other fields, and that of each stripe of `share`."""
-    if vector is None:
-        return ()
-    share = memoryview(vector.share)
-    stripes = (share[start : start + STRIPE_BYTES] for start in range(0, len(share), STRIPE_BYTES))
-    metadata = msgpack.encode((vector.shift, vector.usage, vector.calibration))
-    return (compute_digest(metadata), *map(compute_digest, stripes))
+    return vector.stripe_digests if vector else ()
+
+
+@cache
+def find_block_width(row_width: int) -> int:
+    """Return the largest number of values that share an exponent without spanning two rows."""
+    return next(width for width in range(BLOCK_SIZE, 0, -1) if row_width % width == 0)
+
+
+def encode_gaps(indexes: NDArray[np.int64]) -> bytes:
+    """Return `Rows.gaps` for strictly ascending `indexes`."""
+    long_counts, remainders = np.divmod(np.diff(indexes, prepend=-1) - 1, _LONG_GAP)
+    if len(indexes) and long_counts.min() < 0:
+        raise ValueError("the indexes of a table's rows must ascend strictly")
+    gaps = np.full(len(indexes) + long_counts.sum(), _LONG_GAP, np.uint8)
+    gaps[(long_counts + 1).cumsum() - 1] = remainders
+    return gaps.tobytes()

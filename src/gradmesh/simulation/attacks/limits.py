@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from gradmesh.arrays import FloatVector
 from gradmesh.protocol import ProtocolSettings, Vector
-from gradmesh.protocol.reduce.blocks import MIN_SUM_BITS, decode_mean, encode_vector
+from gradmesh.protocol.reduce.blocks import SMALL_PART_BITS, decode_mean, encode_vector
 from gradmesh.protocol.reduce.clipping import ClipInput, compute_clip
 from gradmesh.protocol.reduce.metric import compute_products, create_layout, fold_shares
 from gradmesh.simulation import faults
@@ -81,7 +81,7 @@ def _cancel_fold(direction: FloatVector, settings: ProtocolSettings) -> FloatVec
 
 
 def encode_values(values: FloatVector) -> Vector:
-    return encode_vector(np.nan_to_num(values), MIN_SUM_BITS)
+    return encode_vector(np.nan_to_num(values), SMALL_PART_BITS)
 
 
 def decode_values(vector: Vector | None, model: FloatVector) -> FloatVector:
