@@ -16,7 +16,7 @@ from gradmesh.training.layout import ParameterLayout, TensorSpec
 from tests.optimizers.steps import create_config, encode_state
 
 # Workers with another digest cannot share a job with these. Change it only with a step rule.
-EXPECTED_DIGEST = "e3ffddbefcefa5dc75b1c84ce13917cd"
+EXPECTED_DIGEST = "c645b8e6f522ebd33957316f83bd1b71"
 SHAPES = [(), (5,), (131, 70), (1, 7), (4, 2, 3), (128, 33), (5000, 3), (9001,)]
 LAYOUT = ParameterLayout(TensorSpec(f"tensor{index}", shape) for index, shape in enumerate(SHAPES))
 SETTINGS = [

@@ -140,7 +140,6 @@ def test_simulation_with_dropout_and_a_restart_is_reproducible(tmp_path):
 
 
 def test_fraud_example_learns_with_a_smaller_table(tmp_path):
-    """The loss of so short a job varies by 0.012 with the seed and with rounding errors."""
     factory = "tests.pytorch.test_commands:create_small_fraud_trainer"
     training = "rounds = 20\nlocal_steps = 8\nbatch_size = 64"
     reports = [
@@ -149,18 +148,7 @@ def test_fraud_example_learns_with_a_smaller_table(tmp_path):
     ]
     assert all(report.audit.passed for report in reports)
     losses = [report.metrics.log_loss for report in reports]
-    assert sum(losses) / len(losses) < 0.285 and max(losses) < 0.325
-
-
-@pytest.mark.parametrize("seed", range(3))
-def test_every_run_of_the_fraud_example_learns_at_a_stable_rate(tmp_path, seed):
-    """At half of the default rate, the loss is 0.25 and varies by only 0.004."""
-    factory = "tests.pytorch.test_commands:create_small_fraud_trainer"
-    training = f"rounds = 20\nlocal_steps = 8\nbatch_size = 64\nseed = {seed}"
-    training += "\nlearning_rate = 0.17\nwidth_scaling = true"
-    report = simulate_job(write_job(tmp_path, factory, training))
-    assert report.audit.passed
-    assert report.metrics.log_loss < 0.265
+    assert max(losses) < 0.255
 
 
 def test_fraud_example_has_40_million_parameters(directory):

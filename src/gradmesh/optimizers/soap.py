@@ -14,8 +14,6 @@ _MAX_TILE_SIZE = 128
 _MAX_ASPECT_RATIO = 5
 # A small model may have this many more.
 _SPARE_BASIS_VALUES = 1 << 23
-_REFRESH_INTERVAL_STEPS = 8
-_INITIAL_REFRESH_COUNT = 3
 
 
 def split_tiles(matrix: FloatVector) -> list[FloatVector]:
@@ -49,9 +47,8 @@ class Soap:
             factor = gradient.T if axis else gradient
             product = multiply_matrices(factor, factor.T)
             covariance += (1 - settings.second_decay) * (product - covariance)
-        is_initial = settings.step_count <= _INITIAL_REFRESH_COUNT
-        if is_initial or settings.phase % _REFRESH_INTERVAL_STEPS == 0:
-            self._refresh_bases()
+        # In an outdated basis, the strongest direction leaks into all others, and its step grows.
+        self._refresh_bases()
         step = self._adam.compute_step(_transform_axes(gradient, self._bases), settings)
         return _transform_axes(step, {axis: basis.T for axis, basis in self._bases.items()})
 
