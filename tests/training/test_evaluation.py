@@ -151,3 +151,24 @@ def test_a_histogram_of_a_few_rows_is_refused(tmp_path, model_path):
     with pytest.raises(InputError, match="9 rows would show their labels"):
         evaluate_files(model_path, paths, None, output)
     assert not output.exists()
+
+
+@pytest.mark.parametrize(("row_count", "max_width"), [(600, 0.9), (6000, 0.15), (60_000, 0.02)])
+def test_merged_pools_report_ranges_that_contain_the_exact_metrics(
+    tmp_path, model_path, row_count, max_width
+):
+    paths = [tmp_path / f"{index}.parquet" for index in range(6)]
+    histogram_paths = [path.with_suffix(".json") for path in paths]
+    for index, path in enumerate(paths):
+        write_table(path, TABLE.take(np.arange(index, row_count, 6)))
+        evaluate_files(model_path, [path], None, histogram_paths[index])
+    exact, merged = evaluate_files(model_path, paths), merge_histogram_files(histogram_paths)
+    assert not exact.ranges and len(merged.ranges) == 5
+    pairs = zip([exact, *exact.groups.values()], [merged, *merged.groups.values()], strict=True)
+    for expected, actual in pairs:
+        for name, (low, high) in actual.ranges.items():
+            assert low <= getattr(expected, name) <= high, name
+    low, high = merged.ranges["average_precision"]
+    assert high - low < max_width
+    output = CliRunner().invoke(app, ["merge-histograms", *map(str, histogram_paths)]).stdout
+    assert f"{low:.5f} to {high:.5f}" in output

@@ -49,7 +49,7 @@ def print_metrics(columns: "dict[str, Metrics]") -> None:
     from gradmesh.training.metrics import Metrics
 
     names = Metrics.__struct_fields__
-    rows = [[name, *(format_number(getattr(m, name)) for m in columns.values())] for name in names]
+    rows = [[name, *(_format_field(m, name) for m in columns.values())] for name in names]
     print_table([["metric", *columns], *rows])
 
 
@@ -74,7 +74,13 @@ def print_evaluation(evaluation: "Evaluation", *, is_json: bool) -> None:
 
 
 def _format_fields(value: object, names: Sequence[str]) -> list[str | None]:
-    return [format_number(getattr(value, name)) for name in names]
+    return [_format_field(value, name) for name in names]
+
+
+def _format_field(value: object, name: str) -> str | None:
+    """Print a metric of pooled bins as its range."""
+    limits = getattr(value, "ranges", {}).get(name, (getattr(value, name),))
+    return " to ".join(filter(None, map(format_number, dict.fromkeys(limits)))) or None
 
 
 def format_number(value: float | None) -> str | None:

@@ -17,7 +17,11 @@ from gradmesh.data.reader import iterate_batches, iterate_batches_with_column
 from gradmesh.data.shards import list_files
 from gradmesh.data.values import BOOLEAN_SPELLINGS
 from gradmesh.errors import InputError
-from gradmesh.training.histogram_pooling import pool_histograms, spread_pools
+from gradmesh.training.histogram_pooling import (
+    compute_ranking_ranges,
+    pool_histograms,
+    spread_pools,
+)
 from gradmesh.training.metrics import (
     CalibrationBin,
     HistogramRecord,
@@ -35,7 +39,10 @@ MISSING_GROUP_NAME = "(missing)"
 
 
 class GroupEvaluation(Metrics, frozen=True, kw_only=True):
+    """If bins were pooled, a ranking metric is an estimate, and `ranges` has its two limits."""
+
     calibration: list[CalibrationBin]
+    ranges: dict[str, tuple[float, float]] = msgspec.field(default_factory=dict)
 
 
 class Evaluation(GroupEvaluation, frozen=True, kw_only=True):
@@ -118,7 +125,7 @@ def merge_histogram_files(paths: Sequence[Path]) -> Evaluation:
         if (first_index := files.index(file)) != index:
             raise InputError(f"{path} is a copy of {paths[first_index]}; name each histogram once")
         for name, record in file.groups.items():
-            groups[str(path) if file.group_column is None else name].append(spread_pools(record))
+            groups[str(path) if file.group_column is None else name].append(record)
     return _create_evaluation(groups, files[0].group_column)
 
 
@@ -159,9 +166,10 @@ def _create_evaluation(
 
 
 def _evaluate_records(records: Sequence[HistogramRecord]) -> GroupEvaluation:
-    histogram = merge_records(records)
+    histogram = merge_records(map(spread_pools, records))
     metrics = asdict(histogram.compute_metrics())
-    return GroupEvaluation(**metrics, calibration=histogram.compute_calibration())
+    calibration, ranges = histogram.compute_calibration(), compute_ranking_ranges(records)
+    return GroupEvaluation(**metrics, calibration=calibration, ranges=ranges)
 
 
 def _check_disjoint(paths: Sequence[Path]) -> None:

@@ -1,9 +1,7 @@
 """Creation of the `Trainer` that a [model] table names."""
 
-import inspect
 import pkgutil
 import sys
-from collections.abc import Callable
 
 import numpy as np
 
@@ -13,6 +11,7 @@ from gradmesh.errors import InputError
 from gradmesh.training.config import ModelConfig
 from gradmesh.training.logistic import LogisticTrainer
 from gradmesh.training.mlp import MlpTrainer
+from gradmesh.training.signatures import check_call
 from gradmesh.training.trainer import Trainer
 
 EXTERNAL_MODEL_MESSAGE = (
@@ -39,18 +38,6 @@ def create_example_batch(encoding: FeatureEncoding) -> Batch:
         np.zeros((2, encoding.categorical_count), np.int32),
         np.zeros(2, np.float32),
     )
-
-
-def check_call(function: Callable[..., object], arguments: tuple[str, ...], name: str) -> None:
-    """Raise InputError unless the user's `function` accepts the positional `arguments`."""
-    signature = inspect.signature(function)
-    try:
-        signature.bind(*arguments)
-    except TypeError:
-        raise InputError(
-            f"{name} has the parameters ({', '.join(signature.parameters)}), but is called with "
-            f"({', '.join(arguments)}); make it accept those"
-        ) from None
 
 
 def _call_factory(name: str, model_config: ModelConfig, encoding: FeatureEncoding) -> Trainer:

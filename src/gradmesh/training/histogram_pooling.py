@@ -39,6 +39,31 @@ def spread_pools(record: HistogramRecord) -> HistogramRecord:
     return replace(record, bins={index: (n, p) for index, (n, p) in bins.items()}, pool_sizes={})
 
 
+def compute_ranking_ranges(records: Sequence[HistogramRecord]) -> dict[str, tuple[float, float]]:
+    """Return the limits that the pools set for each ranking metric, or none without pools."""
+    if all(size <= 1 for record in records for size in record.pool_sizes.values()):
+        return {}
+    worst, best = (
+        merge_records(
+            _separate_labels(record, label) for record in records
+        ).compute_ranking_bounds()
+        for label in (0, 1)
+    )
+    return {name: (worst[name][0], best[name][1]) for name in best}
+
+
+def _separate_labels(record: HistogramRecord, upper_label: int) -> HistogramRecord:
+    """Move the rows with `upper_label` to the last bin of their pool."""
+    bins = defaultdict[int, list[int]](lambda: [0, 0])
+    for index, counts in record.bins.items():
+        bins[index + max(record.pool_sizes.get(index, 1) - 1, 0)][upper_label] += counts[
+            upper_label
+        ]
+        bins[index][1 - upper_label] += counts[1 - upper_label]
+    filled_bins = {index: (n, p) for index, (n, p) in bins.items() if n or p}
+    return replace(record, bins=filled_bins, pool_sizes={})
+
+
 def _pool_bins(record: HistogramRecord, min_row_count: int) -> HistogramRecord:
     """No pool spans two calibration bins, because the difference would show a few rows."""
     indexes = np.array(sorted(record.bins))

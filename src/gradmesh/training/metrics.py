@@ -162,6 +162,21 @@ class ScoreHistogram:
             **(_compute_ranking_metrics(negatives, positives) if has_both_labels else {}),
         )
 
+    def compute_ranking_bounds(self) -> dict[str, tuple[float, float]]:
+        """Return the least and the greatest ranking metrics over all orders within the bins."""
+        negatives, positives = self._counts[:, ::-1]
+        if not (negatives.any() and positives.any()):
+            return {}
+        first, second = np.array([1, 0]), np.array([0, 1])
+        best = _compute_ranking_metrics(np.kron(negatives, second), np.kron(positives, first))
+        worst = _compute_ranking_metrics(np.kron(negatives, first), np.kron(positives, second))
+        # Tied positives all get the precision of the last. This integrates it over their ranks.
+        false_counts = negatives.cumsum()
+        ranks = np.maximum(false_counts + positives.cumsum() - positives, 1)
+        deficit = false_counts @ np.log1p(positives / ranks) / positives.sum()
+        worst["average_precision"] = 1 - float(deficit)
+        return {name: (worst[name], best[name]) for name in best}
+
     def _add_bins(
         self, indexes: NDArray[np.int64], counts: NDArray[np.int64], extra_bits: int
     ) -> None:
@@ -186,9 +201,9 @@ def merge_records(records: Iterable[HistogramRecord]) -> ScoreHistogram:
 def _compute_ranking_metrics(
     negatives: NDArray[np.int64], positives: NDArray[np.int64]
 ) -> dict[str, float]:
-    """Return the ranking fields of `Metrics` from non-empty bins in order of falling score."""
+    """Return the ranking fields of `Metrics` from bins in order of falling score."""
     true_positives, false_positives = positives.cumsum(), negatives.cumsum()
-    precision = true_positives / (true_positives + false_positives)
+    precision = true_positives / np.maximum(true_positives + false_positives, 1)
     recall = np.append(0.0, true_positives / true_positives[-1])
     false_positive_rate = np.append(0.0, false_positives / false_positives[-1])
     return {

@@ -4,7 +4,6 @@ import random
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from functools import cached_property
-from pathlib import Path
 
 import numpy as np
 import torch
@@ -18,14 +17,13 @@ from gradmesh.data.batch import Batch, BatchSource
 from gradmesh.errors import InputError
 from gradmesh.protocol import Learner
 from gradmesh.training.config import ModelConfig, TrainingConfig
-from gradmesh.training.factory import check_call
-from gradmesh.training.model_file import load_model
 from gradmesh.training.objective import L2Penalty, compute_probabilities
 from gradmesh.training.pytorch.flat_module import FlatModule
 from gradmesh.training.pytorch.learner import BuiltInReplica, ModuleLearner
 from gradmesh.training.pytorch.optimizers import create_job_optimizer, create_job_scheduler
 from gradmesh.training.pytorch.output_check import check_evaluation, check_logits
 from gradmesh.training.pytorch.replica import Replica
+from gradmesh.training.signatures import check_call
 
 OptimizerFactory = Callable[[nn.Module, TrainingConfig], Optimizer | Sequence[Optimizer]]
 SchedulerFactory = Callable[[Optimizer, TrainingConfig], LRScheduler]
@@ -156,14 +154,6 @@ class TorchTrainer:
         loss = self._loss_function(logits, labels)
         torch.autograd.backward(loss)
         return loss.detach()
-
-
-def load_module(path: Path | str, factory: str) -> nn.Module:
-    """Return the module of a model file, in evaluation mode. This imports `factory`."""
-    model = load_model(Path(path), factory)
-    if not isinstance(model.trainer, TorchTrainer):
-        raise InputError(f"{path}: not a PyTorch model; use gradmesh predict or load_model")
-    return model.trainer.create_module(model.parameters)
 
 
 @contextmanager
