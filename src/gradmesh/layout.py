@@ -21,10 +21,15 @@ class TensorSpec:
 
 
 class ParameterLayout:
-    """Tensors stored one after another, in C order, in a vector of `parameter_count` values."""
+    """Tensors stored one after another, in C order, in a vector of `parameter_count` values.
 
-    def __init__(self, tensors: Iterable[TensorSpec]) -> None:
+    Attributes:
+        sparse_names: The tables of which gradients and steps have only the rows in use.
+    """
+
+    def __init__(self, tensors: Iterable[TensorSpec], sparse_names: Iterable[str] = ()) -> None:
         self.tensors = tuple(tensors)
+        self.sparse_names = frozenset(sparse_names)
         self.parameter_count = 0
         self._slices: dict[str, slice] = {}
         for tensor in self.tensors:

@@ -77,7 +77,10 @@ def describe_added_member(manifest: Manifest, member: Member, shard: ShardStatis
 
 
 def describe_tensors(manifest: Manifest, layout: ParameterLayout) -> tuple[TensorProfile, ...]:
-    return tuple(_describe_tensor(manifest, tensor) for tensor in layout.tensors)
+    return tuple(
+        replace(_describe_tensor(manifest, tensor), is_sparse=tensor.name in layout.sparse_names)
+        for tensor in layout.tensors
+    )
 
 
 def _describe_tensor(manifest: Manifest, tensor: TensorSpec) -> TensorProfile:

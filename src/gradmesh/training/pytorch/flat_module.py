@@ -1,6 +1,6 @@
 """The parameters and floating-point buffers of a module, as one flat vector."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from functools import reduce
 from itertools import accumulate, pairwise, starmap
 
@@ -23,16 +23,17 @@ class FlatModule:
         generators: PyTorch's global ones for the CPU and for the module's device.
     """
 
-    def __init__(self, module: nn.Module) -> None:
+    def __init__(self, module: nn.Module, sparse_names: Iterable[str] = ()) -> None:
         self.module = module
         all_tensors = self._find_tensors()
         tensors = {n: t for n, t in all_tensors.items() if t.is_floating_point() or t.is_complex()}
         _check_tensors(tensors)
         self.device = next(iter(tensors.values())).device
-        self.layout = ParameterLayout(
+        specs = (
             TensorSpec(name, tuple(tensor.shape), tensor.requires_grad and tensor.dim() > 1)
             for name, tensor in tensors.items()
         )
+        self.layout = ParameterLayout(specs, sparse_names)
         self.sizes = [tensor.numel() for tensor in tensors.values()]
         self.parameters: dict[int, Tensor] = {
             index: tensor
