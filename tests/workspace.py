@@ -23,6 +23,7 @@ TIMEOUT_SECONDS = 180
 # At this step time, a job outlasts the timeout of any test.
 HOLD_SECONDS = 0.01
 ENDLESS_ROUNDS = 1_000_000
+_GATED_PROGRAM = str(Path(__file__).with_name("gated_worker.py"))
 
 
 def wait_until(get_value, description="the condition"):
@@ -95,9 +96,17 @@ class Workspace:
         self._reserved_sockets += sockets
         return [f"127.0.0.1:{reserved.getsockname()[1]}" for reserved in sockets]
 
+    def set_gate(self, round_number):
+        """Workers that start from now on compute no gradient from that round. None opens it."""
+        if round_number is None:
+            (self.path / "gate").unlink()
+        else:
+            self.write_file("gate", str(round_number))
+
     def start(self, *arguments, **options):
+        program = [_GATED_PROGRAM] if (self.path / "gate").exists() else ["-m", "gradmesh"]
         process = subprocess.Popen(
-            [sys.executable, "-P", "-m", "gradmesh", *map(str, arguments)],
+            [sys.executable, "-P", *program, *map(str, arguments)],
             cwd=self.path,
             text=True,
             **{"stdout": subprocess.PIPE, "stderr": subprocess.PIPE, **options},

@@ -1,7 +1,6 @@
 """A deployed job with the default model and training settings, in which a worker starts late."""
 
 import json
-import signal
 
 import numpy as np
 import pytest
@@ -41,16 +40,14 @@ def compute_fraud_scores(workspace, model_name):
 @pytest.mark.parametrize("worker_count", [4, 6])
 def test_a_worker_that_starts_near_the_end_has_the_fault_free_scores(workspace, worker_count):
     provision_merchant_job(workspace, worker_count)
+    # The remaining rounds can take less time than the start of a process.
+    workspace.set_gate(START_ROUND + 2)
     workers = [start_worker(workspace, i) for i in range(worker_count) if i != LATE_INDEX]
     wait_for_status(workspace, lambda status: (status.workers[0].round or 0) >= START_ROUND)
 
-    # The remaining rounds can take less time than the start of a process.
-    for worker in workers:
-        worker.send_signal(signal.SIGSTOP)
     late_worker = start_worker(workspace, LATE_INDEX)
     wait_for_status(workspace, lambda status: status.workers[LATE_INDEX].state != "unreachable")
-    for worker in workers:
-        worker.send_signal(signal.SIGCONT)
+    workspace.set_gate(None)
 
     for worker in (*workers, late_worker):
         workspace.finish(worker)

@@ -50,7 +50,10 @@ def _measure_weights(manifest_directory: Path, state: StoredState | None) -> App
     row_counts = read_row_counts(manifest_directory, state.hard_state.amendments)
     applied = summarize_weights(ledger, membership).applied_weights
     weights = {i: w * manifest.compute_objective_weight(row_counts[i]) for i, w in applied.items()}
-    round_count = ledger.round - ledger.skipped_rounds
+    # A version that early stopping has returned to has only the rounds until then.
+    round_count = min(
+        ledger.round - ledger.skipped_rounds, ledger.model.step_count + ledger.extension_rounds
+    )
     minibatch_count = round_count * manifest.job.training.min_local_steps
     speeds = {i: count / minibatch_count for i in weights if (count := ledger.plan.get_cursor(i))}
     mean_weight = statistics.fmean(weights.values())

@@ -39,6 +39,7 @@ class HistoryRecorder:
         stored = read_history(state_directory, job_id)
         self._samples = stored.samples if stored else []
         self._participation = ParticipationMeter(stored.participation if stored else {})
+        self._neighbors = stored.status.neighbors if stored else ()
         self._due_round = 1
         self._written_at = time.monotonic()
 
@@ -51,9 +52,13 @@ class HistoryRecorder:
             self.write_history()
 
     def create_history(self) -> History:
+        status = self._get_status()
+        # At the end of a job, the parent may exit first.
+        if not status.neighbors and status.term.leader != status.index:
+            status = msgspec.structs.replace(status, neighbors=self._neighbors)
         return History(
             job_id=self._job_id,
-            status=self._get_status(),
+            status=status,
             samples=self._samples,
             participation=self._participation.get_fractions(),
         )
@@ -68,7 +73,7 @@ class HistoryRecorder:
 
     def _record_status(self, status: WorkerStatus) -> None:
         assert status.round is not None
-        members = status.members
+        members, self._neighbors = status.members, status.neighbors or self._neighbors
         interval = compute_observation_rounds(len(members))
         self._due_round = (status.round // interval + 1) * interval
         self._participation.add_observation(members, status.term.slow_workers)

@@ -150,16 +150,21 @@ class Follower:
         waived_indexes = membership.list_waived_workers(version)
         min_round = self._job_log.committer.hard_state.min_round
         is_superseded = not log.get_id(log.committed_index).term and round_number >= min_round
-        if is_superseded or self._job_log.owner.index in waived_indexes:
+        # A final log stays, because the worker may have saved its model.
+        is_final = self._job_log.committed_state.plan.is_final
+        if is_superseded or (self._job_log.owner.index in waived_indexes and not is_final):
             self._job_log.replace_log(None, None)
             self._handle_head(now)
             return True
         if self._conflict_term != newer.term:
             self._conflict_term = newer.term
+            remedy = (
+                "delete its state directory" if is_final else "run `gradmesh members waive` for it"
+            )
             message = (
                 f"entry {newer.index} of term {format_term(newer.term)} does not follow the "
                 f"committed entry {log.committed_index}, so this worker keeps its log; to discard "
-                "that, run `gradmesh members waive` for it"
+                f"that, {remedy}"
             )
             self._emit(Log("outdated_version", message, is_warning=True))
         return False
