@@ -28,7 +28,7 @@ An empty directory cannot show whether a worker is new or has lost its disk. Thr
 
 - **Always wait for all members or a waiver.** Safe, but a job with one late machine no longer starts, which the manual promises.
 - **A flag on `gradmesh worker`.** The same break for existing scripts, and the flag ends up in the systemd unit, where it is wrong after a disk loss.
-- **A file in the kit that the first start deletes.** Chosen. A read-only kit fails safe. What remains: a quorum of machines that are replaced
+- **A file in the kit that the first start deletes.** Chosen at first, and replaced since ([first-start.md](first-start.md)). A read-only kit fails safe. What remained: a quorum of machines that are replaced
   and get untouched copies of their kits, while every worker with the log is absent. Those workers refuse the new log when they return.
 
 ## Wrong guesses

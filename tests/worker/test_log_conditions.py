@@ -4,11 +4,11 @@ import shutil
 import time
 from pathlib import Path
 
+import gradmesh
 from gradmesh.client.states import read_progress
-from gradmesh.provisioning.kit import FIRST_START_FILE_NAME, load_kit, read_manifest
-from gradmesh.storage.counter import delete_counter
+from gradmesh.provisioning.kit import read_manifest
+from gradmesh.storage.counter import consume_first_start, delete_counter, mark_first_start
 from gradmesh.worker.event_log import read_event_messages
-from gradmesh.worker.kit_amendments import consume_first_start
 from tests.cli.test_disk_errors import raise_error
 from tests.provisioning.test_deployment import start_worker
 from tests.worker.jobs import provision_weight_job, wait_for_status
@@ -31,29 +31,49 @@ def train_briefly(workspace, indexes):
 
 def test_only_the_latest_log_on_the_same_machine_is_intact(workspace):
     provision_weight_job(workspace, 1, ENDLESS_ROUNDS)
-    marker_path = Path("kits/worker-0", FIRST_START_FILE_NAME)
+    job_id = read_manifest(Path("kits")).job_id
     workspace.finish(start_worker(workspace, 0, "missing.csv"), exit_code=2)
     assert train_briefly(workspace, [0]) == "new"
-    assert not marker_path.exists()
+    assert not consume_first_start(job_id, 0)
     shutil.copytree("state", "backup")
     assert train_briefly(workspace, [0]) == "intact"
 
     shutil.rmtree("state")
     shutil.move("backup", "state")
     assert train_briefly(workspace, [0]) == "unverified"
-    delete_counter(read_manifest(Path("kits")).job_id, 0)
+    delete_counter(job_id, 0)
     assert train_briefly(workspace, [0]) == "unverified"
     shutil.rmtree("state")
-    marker_path.touch()
+    mark_first_start(job_id, 0)
     assert train_briefly(workspace, [0]) == "unverified"
 
 
-def test_a_first_start_needs_the_durable_deletion_of_its_marker(workspace, monkeypatch):
-    provision_weight_job(workspace, 2, 20)
-    for index, name in enumerate(["os.fsync", "pathlib.Path.unlink"]):
-        with monkeypatch.context() as patch:
-            patch.setattr(name, raise_error)
-            assert not consume_first_start(load_kit(Path(f"kits/worker-{index}")))
+def test_a_first_start_needs_the_deletion_of_its_marker(workspace, monkeypatch):
+    provision_weight_job(workspace, 1, 20)
+    job_id = read_manifest(Path("kits")).job_id
+    with monkeypatch.context() as patch:
+        patch.setattr("pathlib.Path.unlink", raise_error)
+        assert not consume_first_start(job_id, 0)
+    assert [consume_first_start(job_id, 0) for _ in range(2)] == [True, False]
+
+
+def test_a_job_on_other_machines_starts_without_a_waived_worker(workspace):
+    provision_weight_job(workspace, 3, 50, NETWORK)
+    workspace.set_step_seconds(0)
+    assert all(consume_first_start(read_manifest(Path("kits")).job_id, i) for i in range(3))
+    workspace.set_gate(20)
+    workers = [start_worker(workspace, index) for index in (1, 2)]
+    wait_for_status(workspace, lambda status: status.term.required_workers == (0,))
+
+    gradmesh.waive_workers("kits", [0])
+
+    wait_for_status(workspace, lambda status: status.workers[1].round)
+    workers.append(start_worker(workspace, 0))
+    wait_for_status(workspace, lambda status: status.workers[0].state != "unreachable")
+    workspace.set_gate(None)
+    for worker in workers:
+        workspace.finish(worker)
+    assert workspace.read_metadata("state/0/model.safetensors")["missing_workers"] == "[]"
 
 
 def test_a_bare_quorum_starts_and_restarts_without_the_absent_worker(workspace):
@@ -64,9 +84,12 @@ def test_a_bare_quorum_starts_and_restarts_without_the_absent_worker(workspace):
 
 def test_lost_machines_do_not_start_the_job_again(workspace):
     provision_weight_job(workspace, 3, ENDLESS_ROUNDS, NETWORK)
+    shutil.copytree("kits/worker-1", "unused-kit")
     train_briefly(workspace, [0, 1])
     published_round = read_progress(Path("state/0")).round
-    shutil.rmtree("state/1")
+    for name in ("state/1", "kits/worker-1"):
+        shutil.rmtree(name)
+    shutil.move("unused-kit", "kits/worker-1")
     delete_counter(read_manifest(Path("kits")).job_id, 1)
 
     workers = [start_worker(workspace, index) for index in (1, 2)]

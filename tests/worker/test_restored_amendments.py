@@ -11,8 +11,8 @@ import pytest
 import gradmesh
 from gradmesh.client.states import read_durable_state, read_progress
 from gradmesh.protocol import NetworkConfig
-from gradmesh.provisioning.kit import FIRST_START_FILE_NAME, read_amendments, read_manifest
-from gradmesh.storage.counter import delete_counter
+from gradmesh.provisioning.kit import read_amendments, read_manifest
+from gradmesh.storage.counter import delete_counter, mark_first_start
 from tests.provisioning.test_deployment import start_worker
 from tests.worker.jobs import provision_weight_job, wait_for_status
 from tests.workspace import ENDLESS_ROUNDS, TIMEOUT_SECONDS, wait_until
@@ -50,9 +50,10 @@ def stop_workers(workspace, workers):
 
 def reset_machines(worker_count):
     shutil.rmtree("state")
+    job_id = read_manifest(Path("kits")).job_id
     for index in range(worker_count):
-        Path(f"kits/worker-{index}", FIRST_START_FILE_NAME).touch()
-        delete_counter(read_manifest(Path("kits")).job_id, index)
+        delete_counter(job_id, index)
+        mark_first_start(job_id, index)
 
 
 def test_a_revocation_survives_the_loss_of_all_logs_or_else_commands_fail(workspace):

@@ -22,6 +22,7 @@ from gradmesh.paths import (
 from gradmesh.protocol import Amendment, Membership
 from gradmesh.provisioning.initial_model import link_initial_parameters
 from gradmesh.provisioning.manifest import AmendmentRecord, Manifest, verify_document
+from gradmesh.storage.counter import mark_first_start
 from gradmesh.storage.files import write_atomically
 from gradmesh.transport.certificates import Credentials, get_identity, load_private_key
 
@@ -31,7 +32,6 @@ AUTHORITY_KEY_FILE_NAME = "authority-key.pem"
 AMENDMENTS_FILE_NAME = "amendments.jsonl"
 CERTIFICATE_FILE_NAME = "certificate.pem"
 PRIVATE_KEY_FILE_NAME = "private-key.pem"
-FIRST_START_FILE_NAME = "first-start"
 PRIVATE_MODE = 0o600
 
 _logger = logging.getLogger(__name__)
@@ -93,7 +93,7 @@ def write_kit(directory: Path, kit: Kit) -> None:
     write_atomically(directory / PRIVATE_KEY_FILE_NAME, credentials.private_key_pem, PRIVATE_MODE)
     write_atomically(directory / CERTIFICATE_FILE_NAME, credentials.certificate_pem)
     if kit.index is not None:
-        write_atomically(directory / FIRST_START_FILE_NAME, b"")
+        mark_first_start(kit.manifest.job_id, kit.index)
     if kit.signed_amendments:
         write_amendments(directory, kit.signed_amendments)
     if kit.manifest.initial_digest and kit.directory and kit.directory != directory:

@@ -2,6 +2,7 @@
 
 A commit is recorded after its sync and before the worker acts on it. A log that ends with the
 recorded commit, or with the next one, therefore has everything that the worker has voted for.
+The same memory marks a worker that has never started, because a copy of its kit could not.
 """
 
 import os
@@ -51,11 +52,7 @@ class TmpfsCounter(CommitCounter):
             self._descriptor = None
 
     def _open_file(self) -> None:
-        self._path.parent.mkdir(0o700, exist_ok=True)
-        # Every user can create names in the tmpfs.
-        status = self._path.parent.lstat()
-        if status.st_uid != os.geteuid() or not stat.S_ISDIR(status.st_mode):
-            return
+        _create_private_directory(self._path.parent)
         with open(os.open(self._path, os.O_RDWR | os.O_CREAT, 0o600), "r+b", 0) as file:
             # No later write can then fail on a full tmpfs.
             os.posix_fallocate(file.fileno(), 0, _VALUE.size)
@@ -72,3 +69,32 @@ def delete_counter(job_id: str, index: int) -> None:
     """The worker's next start is then like one after a reboot."""
     with suppress(OSError):
         get_counter_path(job_id, index).unlink()
+
+
+def mark_first_start(job_id: str, index: int) -> None:
+    """Call it only when the worker's key is issued."""
+    with suppress(OSError):
+        _create_private_directory((path := _get_marker_path(job_id, index)).parent)
+        path.touch()
+
+
+def consume_first_start(job_id: str, index: int) -> bool:
+    """Return True at most once, and only on the machine that called `mark_first_start`."""
+    try:
+        _create_private_directory((path := _get_marker_path(job_id, index)).parent)
+        path.unlink()
+    except OSError:
+        return False
+    return True
+
+
+def _get_marker_path(job_id: str, index: int) -> Path:
+    return get_counter_path(job_id, index).with_suffix(".first-start")
+
+
+def _create_private_directory(path: Path) -> None:
+    """Every user can create names in the tmpfs."""
+    path.mkdir(0o700, exist_ok=True)
+    status = path.lstat()
+    if status.st_uid != os.geteuid() or not stat.S_ISDIR(status.st_mode):
+        raise PermissionError(f"{path} is not a directory of this user")

@@ -6,26 +6,8 @@ from contextlib import contextmanager
 
 from gradmesh.errors import InputError, ReadError
 from gradmesh.protocol import AmendmentConflictError
-from gradmesh.provisioning.kit import (
-    AMENDMENTS_FILE_NAME,
-    FIRST_START_FILE_NAME,
-    Kit,
-    update_amendments,
-)
-from gradmesh.storage.files import sync_directory
+from gradmesh.provisioning.kit import AMENDMENTS_FILE_NAME, Kit, update_amendments
 from gradmesh.worker.event_log import EventLog
-
-
-def consume_first_start(kit: Kit) -> bool:
-    """Return whether this process has durably deleted the kit's `FIRST_START_FILE_NAME`."""
-    if kit.directory is None:
-        return False
-    try:
-        (kit.directory / FIRST_START_FILE_NAME).unlink()
-        sync_directory(kit.directory)
-    except OSError:
-        return False
-    return True
 
 
 @contextmanager

@@ -19,16 +19,13 @@ from gradmesh.protocol import (
     create_status,
 )
 from gradmesh.provisioning.kit import Kit, write_manifest
-from gradmesh.storage.counter import TmpfsCounter, delete_counter
+from gradmesh.storage.counter import TmpfsCounter, consume_first_start, delete_counter
 from gradmesh.worker.components import WorkerComponents
 from gradmesh.worker.driver import DriverFactory, WorkerDriver
 from gradmesh.worker.event_log import EventLog
 from gradmesh.worker.events import write_log
 from gradmesh.worker.host import WorkerHost
-from gradmesh.worker.kit_amendments import (
-    consume_first_start,
-    explain_amendment_conflict,
-)
+from gradmesh.worker.kit_amendments import explain_amendment_conflict
 from gradmesh.worker.lifecycle import (
     ObserverFactory,
     create_null_observer,
@@ -88,7 +85,7 @@ def run_learner(
             host.wait_for_start()
             clock = host.create_clock(settings.network.liveness_timeout_seconds / TICKS_PER_TIMEOUT)
             signer = CertificateSigner(job_id, kit.credentials, membership)
-            condition = recovery.get_condition(consume_first_start(kit))
+            condition = recovery.get_condition(consume_first_start(job_id, index))
             arguments = (recovery.state, recovery.store, learner, signer, condition)
             incarnation = 1 + secrets.randbelow(2**62 - 1)
             verifier = StartVerifier(context, recovery.state.hard_state.owner, signer)
