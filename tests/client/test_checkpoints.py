@@ -19,10 +19,12 @@ ROUNDS = 300
 def stop_run_at(workspace, round_number):
     workspace.create_weight_job([2] * 3, ROUNDS, "local_steps = 1\n")
     workspace.set_step_seconds(3 * HOLD_SECONDS)
+    workspace.set_gate(round_number + 10)
     process = workspace.start(*TRAIN)
     workspace.wait_for_round(round_number)
     gradmesh.stop_job("run")
-    return workspace.finish(process, exit_code=1)
+    workspace.finish(process, exit_code=1)
+    workspace.set_gate(None)
 
 
 def test_the_command_that_revoke_prints_erases_the_worker(workspace):
@@ -91,3 +93,27 @@ def test_a_restore_of_a_checkpoint_that_was_discarded_meanwhile_fails(workspace,
         gradmesh.restore_checkpoint("operator", 1)
 
     stop_workers(workspace, workers)
+
+
+@pytest.mark.parametrize("is_applied", [False, True])
+def test_revoke_prints_no_checkpoint_that_a_restore_has_discarded(workspace, is_applied):
+    stop_run_at(workspace, 75)
+    discarded_round = gradmesh.list_checkpoints("run")[-1].round
+    gradmesh.restore_checkpoint("run", 0)
+    if is_applied:
+        published_round = max(worker.round for worker in workspace.get_workers())
+        process = workspace.start(*TRAIN)
+        workspace.wait_for_round(published_round + 3)
+        gradmesh.stop_job("run")
+        workspace.finish(process, exit_code=1)
+    flags = {item.round: item.is_discarded for item in gradmesh.list_checkpoints("run")}
+    assert flags[discarded_round] and not flags[0]
+
+    assert "--round 0" in workspace.run("members", "revoke", "run", 2)
+
+
+def test_revoke_prints_the_command_for_a_worker_that_was_removed_earlier(workspace):
+    stop_run_at(workspace, 3)
+    gradmesh.remove_member("run", 2)
+
+    assert "--round 0" in workspace.run("members", "revoke", "run", 2)

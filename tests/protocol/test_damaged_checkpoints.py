@@ -27,6 +27,8 @@ def test_another_restore_ends_the_wait_for_a_damaged_checkpoint():
 
     restore_checkpoint(simulator, damaged)
     run_until(simulator, lambda: list_events(simulator, "invalid_version"))
+    run_until(simulator, lambda: worker.get_status().term.wait_reason)
+    assert worker.get_status().term.wait_reason == "checkpoint"
     stalled_round = worker.get_status().round
     restore_checkpoint(simulator, intact)
 

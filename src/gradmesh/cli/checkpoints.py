@@ -21,8 +21,11 @@ def run_checkpoints_command(path: RunOrKit, is_json: IsJson = False) -> None:
     if is_json:
         output.print_json(checkpoints)
     else:
-        rows = [[item.round, item.position, item.size, item.digest[:16]] for item in checkpoints]
-        output.print_table([["round", "position", "bytes", "digest"], *rows])
+        rows = [
+            [c.round, c.position, c.size, c.digest[:16], "yes" if c.is_discarded else "no"]
+            for c in checkpoints
+        ]
+        output.print_table([["round", "position", "bytes", "digest", "discarded"], *rows])
 
 
 @app.command("restore")

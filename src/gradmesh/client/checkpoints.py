@@ -1,5 +1,6 @@
 """`gradmesh checkpoints`: the certified checkpoints from which a job can continue."""
 
+from math import inf
 from pathlib import Path
 from typing import NamedTuple
 
@@ -8,21 +9,25 @@ from msgspec import Struct
 from gradmesh.client.cluster import Cluster, create_unreachable_error, open_cluster
 from gradmesh.client.states import read_newest_state
 from gradmesh.client.status import select_view
-from gradmesh.protocol import list_member_statuses
+from gradmesh.protocol import list_checkpoint_statuses, list_member_statuses, summarize_weights
 
 
 class RetainedCheckpoint(Struct, frozen=True):
-    """The state after `round`, in `size` bytes. `index` is that of its entry in the log."""
+    """The state after `round`, in `size` bytes. `index` is that of its entry in the log.
+
+    Unless `is_discarded`, the present model descends from it.
+    """
 
     index: int
     round: int
     position: int
     size: int
     digest: str
+    is_discarded: bool = False
 
 
 class _History(NamedTuple):
-    """`first_rounds` has the first round of each member whose training is in the model."""
+    """`first_rounds` has the first round of each worker whose training is in the model."""
 
     checkpoints: list[RetainedCheckpoint]
     first_rounds: dict[int, int]
@@ -34,29 +39,39 @@ def list_checkpoints(path: Path) -> list[RetainedCheckpoint]:
 
 
 def find_checkpoint_without(path: Path, index: int) -> RetainedCheckpoint | None:
-    """Return the newest checkpoint from before a member trained, or None if it has not."""
+    """Return the model's newest ancestor from before a worker trained, or None if it has not."""
     checkpoints, first_rounds = _read_history(open_cluster(path))
-    return next((c for c in reversed(checkpoints) if c.round < first_rounds.get(index, 0)), None)
+    ancestors = (item for item in reversed(checkpoints) if not item.is_discarded)
+    return next((item for item in ancestors if item.round < first_rounds.get(index, 0)), None)
 
 
 def _read_history(cluster: Cluster) -> _History:
     result = cluster.query_members()
-    statuses = [answer.status for answer in result.answers]
-    if view := select_view(statuses, cluster):
-        members = list(view.members)
-        checkpoints = [
-            RetainedCheckpoint(item.index, item.round, item.position, item.size, item.digest.hex())
-            for item in view.checkpoints
-        ]
+    if view := select_view([answer.status for answer in result.answers], cluster):
+        members, removed, statuses = list(view.members), view.removed_workers, view.checkpoints
+        version = view.model_membership_version
     elif cluster.run is None:
         raise create_unreachable_error(result)
     elif state := read_newest_state(cluster.run, cluster.membership.members):
-        members = list_member_statuses(state.head.ledger, cluster.membership)
-        checkpoints = [
-            RetainedCheckpoint(index, round_number, position, item.size, item.digest.hex())
-            for index, round_number, position, item in state.head.plan.checkpoints
-            if item
-        ]
+        ledger = state.head.ledger
+        members = list_member_statuses(ledger, cluster.membership)
+        removed = dict(summarize_weights(ledger, cluster.membership).removed_workers)
+        statuses, version = list_checkpoint_statuses(ledger), ledger.membership_version
     else:
         return _History([], {})
-    return _History(checkpoints, {member.index: member.first_round for member in members})
+    pending = cluster.membership.amendments[version:]
+    last_index = min((a.checkpoint_index for a in pending if a.action == "restore"), default=inf)
+    checkpoints = [
+        RetainedCheckpoint(
+            item.index,
+            item.round,
+            item.position,
+            item.size,
+            item.digest.hex(),
+            item.is_discarded or item.index > last_index,
+        )
+        for item in statuses
+    ]
+    # A status does not have the first round of a former member.
+    first_rounds = dict.fromkeys(removed, 1) | {m.index: m.first_round for m in members}
+    return _History(checkpoints, first_rounds)

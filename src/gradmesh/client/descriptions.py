@@ -19,8 +19,9 @@ _WAIT_DESCRIPTIONS = {
     ),
     "recovery": (
         "waiting for workers {required}: they may have published rounds, or a final model, that "
-        "the others lack. Start them, also if they have finished or were removed. If they are "
-        "stopped and you accept that loss, run `gradmesh members waive KITS INDEX...`."
+        "the others lack. Start them, also if they have finished or were removed. If they have "
+        "never run, or are stopped and you accept that loss, run "
+        "`gradmesh members waive KITS INDEX...`."
     ),
     "gradients": (
         "waiting for gradients: a quorum is connected, and workers are still computing. If a round "
@@ -29,6 +30,11 @@ _WAIT_DESCRIPTIONS = {
     "stragglers": (
         "waiting for slow workers: each round needs a gradient from each. If they take too long, "
         "the job continues without them, and names those that it still lacks at its end."
+    ),
+    "checkpoint": (
+        "waiting for the checkpoint that the job has returned to: its copy is damaged or missing, "
+        "and no connected worker has sent an intact one. Start any absent worker, or choose "
+        "another round from `gradmesh checkpoints`, and run `gradmesh restore`."
     ),
     "restart": (
         "waiting at the last round for workers whose weight is too low.{absent} Start them, or the "

@@ -202,11 +202,13 @@ def allow_member(path: Path, index: int, allowance: float) -> None:
 def restore_checkpoint(path: Path, round_number: int) -> None:
     """Continue the job from its checkpoint of `round_number`, and discard all later training."""
     with _open_authority(path) as (cluster, authority):
-        indexes = {checkpoint.round: checkpoint.index for checkpoint in list_checkpoints(path)}
+        # A discarded checkpoint can have the round of another one.
+        checkpoints = sorted(list_checkpoints(path), key=lambda item: not item.is_discarded)
+        indexes = {checkpoint.round: checkpoint.index for checkpoint in checkpoints}
         if round_number not in indexes:
             raise InputError(
                 f"the job retains no checkpoint of round {round_number}; it has those of rounds "
-                f"{list(indexes)}"
+                f"{sorted(indexes)}"
             )
         member = next(iter(cluster.membership.members.values()))
         kit = _amend_kit(

@@ -40,7 +40,7 @@ from gradmesh.protocol.progress.weights import (
 )
 from gradmesh.protocol.reduce.clip_state import ClipState
 from gradmesh.protocol.reduce.replay import is_input_conserved, replay_total
-from gradmesh.protocol.reporting import create_status
+from gradmesh.protocol.reporting import create_status, list_checkpoint_statuses
 from gradmesh.protocol.wire.actions import Compute, Log, QueueName, Send
 from gradmesh.protocol.wire.checkpoints import (
     Checkpoint,
@@ -218,6 +218,7 @@ __all__ = [
     "encode_packet",
     "is_input_conserved",
     "is_quorum_of",
+    "list_checkpoint_statuses",
     "list_indexes",
     "list_member_statuses",
     "read_checkpoint",

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from gradmesh.protocol.consensus.roster import format_term
 from gradmesh.protocol.node import Node
 from gradmesh.protocol.progress.job_state import JobState
+from gradmesh.protocol.progress.ledger import Ledger
 from gradmesh.protocol.progress.weights import list_member_statuses, summarize_weights
 from gradmesh.protocol.wire.masks import decode_mask, list_indexes
 from gradmesh.protocol.wire.messages import MAX_HOP_COUNT
@@ -30,11 +31,7 @@ def create_status(node: Node) -> WorkerStatus:
     )
     messages = node.job_log.committer.hard_state.findings
     findings = [Finding(node.index, "lost_commits", message) for message in messages]
-    checkpoints = tuple(
-        CheckpointStatus(item.index, item.round, item.position, certified.size, certified.digest)
-        for item in committed.plan.checkpoints
-        if (certified := item.certified)
-    )
+    checkpoints = list_checkpoint_statuses(committed.ledger)
     return WorkerStatus(
         index=node.index,
         state=_get_own_state(node),
@@ -65,6 +62,16 @@ def create_status(node: Node) -> WorkerStatus:
     )
 
 
+def list_checkpoint_statuses(ledger: Ledger) -> tuple[CheckpointStatus, ...]:
+    return tuple(
+        CheckpointStatus(
+            item.index, item.round, item.model.position, file.size, file.digest, item.is_discarded
+        )
+        for item in ledger.snapshots
+        if (file := item.certified)
+    )
+
+
 def _describe_term(node: Node) -> TermStatus:
     election, wait = node.election, node.waits.state
     masks = (
@@ -74,7 +81,10 @@ def _describe_term(node: Node) -> TermStatus:
     )
     required, slow, lagging = (() if node.is_finished else tuple(list_indexes(m)) for m in masks)
     name = format_term(election.term)
-    return TermStatus(name, election.leader, node.wait_reason, required, slow, lagging)
+    reason = node.wait_reason
+    if reason in ("gradients", "stragglers") and node.replica.needs_restored_checkpoint:
+        reason = "checkpoint"
+    return TermStatus(name, election.leader, reason, required, slow, lagging)
 
 
 def _create_verdict(state: JobState, missing_workers: tuple[int, ...]) -> AuditVerdict:

@@ -91,6 +91,18 @@ class Replica:
     def is_current(self) -> bool:
         return self.entry == self._log.public_head and self.started_at == math.inf
 
+    @property
+    def needs_restored_checkpoint(self) -> bool:
+        """Whether the next entry restores a checkpoint that this worker has no intact copy of."""
+        log, entry = self._log, self.entry
+        if entry is None or entry == log.public_head or not log.has_entry(entry):
+            return False
+        update = self._job_log.get_entry(entry.index + 1).update
+        return (
+            isinstance(update, RestoreUpdate)
+            and update.checkpoint.digest not in self._files.digests
+        )
+
     def list_own_digests(self) -> list[bytes] | None:
         """Return those of its checkpoints that the plan lists, or None while one is written."""
         indexes = {checkpoint.index for checkpoint in self._job_log.state.plan.checkpoints}

@@ -16,12 +16,16 @@ _MAX_HISTORY_COUNT = 8
 
 
 class Snapshot(Struct, frozen=True, array_like=True):
-    """A planned checkpoint, with the progress to which a restore of it returns."""
+    """A planned checkpoint, with the progress to which a restore of it returns.
+
+    Unless `is_discarded`, the present model descends from it.
+    """
 
     index: int
     round: int
     model: ModelProgress
     certified: CheckpointId | None = None
+    is_discarded: bool = False
 
 
 def is_checkpoint_due(
@@ -39,6 +43,14 @@ def certify_snapshots(snapshots: dict[int, Snapshot], certified: Iterable[Checkp
     for checkpoint in certified:
         if (snapshot := snapshots.get(checkpoint.entry.index)) and not snapshot.certified:
             snapshots[snapshot.index] = replace(snapshot, certified=checkpoint)
+
+
+def discard_branch(snapshots: dict[int, Snapshot], restored: Snapshot) -> None:
+    """The only known ancestor of a discarded snapshot is the first one."""
+    last_index = min(snapshots) if restored.is_discarded else restored.index
+    for index, item in snapshots.items():
+        is_discarded = index != restored.index and (item.is_discarded or index > last_index)
+        snapshots[index] = replace(item, is_discarded=is_discarded)
 
 
 def find_base_index(snapshots: Iterable[Snapshot]) -> int:

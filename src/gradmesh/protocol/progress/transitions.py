@@ -187,6 +187,8 @@ class _TransitionBuilder:
         assert snapshot.certified
         ledger, self._update = self._ledger, RestoreUpdate(snapshot.certified)
         ledger.model = model
+        retention.discard_branch(self._snapshots, snapshot)
+        self._has_new_snapshots = True
         ledger.restored_indexes = ledger.restored_indexes | {self._index: snapshot.index}
         self._invalidate_totals()
 

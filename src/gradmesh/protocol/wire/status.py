@@ -6,8 +6,11 @@ from msgspec import Struct
 
 WorkerStateName = Literal["recovering", "training", "unreachable", "stopped", "finished"]
 # No connected quorum; members that have not started; absent workers that may have newer rounds; the
-# gradients of most workers, or the step; the last few gradients; a worker that may be restarting.
-WaitReason = Literal["quorum", "start", "recovery", "gradients", "stragglers", "restart"]
+# gradients of most workers, or the step; the last few gradients; a worker that may be restarting;
+# an intact copy of a restored checkpoint.
+WaitReason = Literal[
+    "quorum", "start", "recovery", "gradients", "stragglers", "restart", "checkpoint"
+]
 # From the least to the most severe.
 Verdict = Literal["passed", "incomplete", "failed"]
 FindingKind = Literal["lost_commits"]
@@ -87,13 +90,17 @@ class TermStatus(Struct, frozen=True):
 
 
 class CheckpointStatus(Struct, frozen=True):
-    """A certified checkpoint, from which the job can be restored. `index` is that of its entry."""
+    """A certified checkpoint, from which the job can be restored. `index` is that of its entry.
+
+    Unless `is_discarded`, the present model descends from it.
+    """
 
     index: int
     round: int
     position: int
     size: int
     digest: bytes
+    is_discarded: bool = False
 
 
 class WorkerStatus(Struct, frozen=True, kw_only=True):
