@@ -22,7 +22,7 @@ from gradmesh.training.defaults import resolve_training_defaults
 # Rounds are 32-bit integers in messages.
 _MAX_ROUNDS = 1_000_000_000
 # Keys of releases up to 0.3.0.
-_REMOVED_KEYS = {
+REMOVED_KEYS = {
     "training": ("refinement_rounds",),
     "network": ("neighbor_count", "cross_site_mbit_per_second"),
     "tracking": ("push_fraction", "mixing_weight", "large_model_parameters", "consensus_tolerance"),
@@ -92,20 +92,12 @@ def parse_job(path: Path, document: dict[str, Any]) -> Job:
     return job
 
 
-def drop_removed_keys(document: dict[str, Any]) -> dict[str, Any]:
-    tables = {name: table for name, table in document.items() if name != "generations"}
-    for name, keys in _REMOVED_KEYS.items():
-        if isinstance(table := tables.get(name), dict):
-            tables[name] = {key: value for key, value in table.items() if key not in keys}
-    return tables
-
-
 def _refuse_removed_keys(path: Path, document: dict[str, Any]) -> None:
     tables = {name: table for name, table in document.items() if isinstance(table, dict)}
     keys = [
         f"{name}.{key}"
         for name in tables
-        for key in _REMOVED_KEYS.get(name, ())
+        for key in REMOVED_KEYS.get(name, ())
         if key in tables[name]
     ]
     if keys:

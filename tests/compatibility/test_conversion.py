@@ -17,7 +17,7 @@ from gradmesh.migration.jobs import convert_manifest
 from gradmesh.migration.state_directories import upgrade_directory
 from gradmesh.protocol import read_checkpoint, read_stored_state
 from gradmesh.provisioning.kit import read_manifest
-from gradmesh.provisioning.profiles import add_partial_profiles
+from gradmesh.provisioning.profiles import describe_tensors
 from gradmesh.simulation.simulated_disk import SimulatedCrash, SimulatedDisk
 from gradmesh.storage.counter import CommitCounter
 from gradmesh.storage.store import DiskStore, ReadOnlyStore
@@ -60,13 +60,15 @@ def test_an_allowance_remains_only_if_no_label_deviation_replaces_it(workspace):
 
 def test_a_worker_completes_the_profiles_for_the_clip(workspace):
     extract_job("fraud_run")
-    manifest = replace(read_manifest(Path("run/kits")), row_counts=(10**9, 0, 10))
-    layout = create_checked_trainer(manifest).layout
+    fields = json.loads(Path("run/kits/manifest.json").read_text())["content"]
+    manifest = read_manifest(Path("run/kits"))
 
-    manifest = add_partial_profiles(manifest, layout)
+    members = convert_manifest(fields | {"row_counts": (10**9, 0, 10)})["members"]
+    tensors = describe_tensors(manifest, create_checked_trainer(manifest).layout)
 
-    assert [member.gradient_scale > 1.01 for member in manifest.members] == [False, False, True]
-    assert [tensor.is_table for tensor in manifest.tensors] == [False, True, False]
+    assert [member["gradient_scale"] > 1.01 for member in members] == [False, False, True]
+    assert not manifest.tensors
+    assert [tensor.is_table for tensor in tensors] == [False, True, False]
 
 
 @pytest.mark.parametrize(

@@ -9,7 +9,7 @@ from typing import Any
 import msgspec
 
 from gradmesh.job import Job
-from gradmesh.migration.jobs import select_given_keys
+from gradmesh.migration.jobs import get_first_tables
 from gradmesh.provisioning.manifest import Manifest
 
 # These keys say where files are. The shards themselves are compared by content.
@@ -21,10 +21,8 @@ def describe_job_changes(
 ) -> Iterator[str]:
     """`first_document` is the file's content at the start of the run, and `document` gave `job`."""
     run_values, values = _flatten_tables(manifest.job), _flatten_tables(job)
-    first_values = given_before = _flatten_tables(first_document)
-    if manifest.gossip_job:
-        first_values = _flatten_tables(manifest.gossip_job)
-        given_before = _flatten_tables(select_given_keys(manifest.gossip_job))
+    first_tables = get_first_tables(first_document, manifest.gossip_job)
+    first_values, given_before = map(_flatten_tables, first_tables)
     given = _flatten_tables(document)
     keys = {"sites", *given, *given_before}
     if "training.rounds" in given.keys() ^ given_before.keys() and not manifest.gossip_job:

@@ -20,8 +20,9 @@ from gradmesh.data.shard_fingerprint import FileDigest, find_digests
 from gradmesh.data.shards import find_shards, list_data_files, list_files
 from gradmesh.data.tables.snapshot import find_table
 from gradmesh.errors import InputError, prefix_errors
-from gradmesh.job import Job, drop_removed_keys, parse_job
+from gradmesh.job import Job, parse_job
 from gradmesh.launcher.job_changes import describe_job_changes
+from gradmesh.migration.jobs import convert_document
 from gradmesh.paths import (
     is_directory,
     is_regular_file,
@@ -44,8 +45,8 @@ _MAX_LISTED_DIFFERENCES = 10
 def open_run(job_path: Path, run: RunDirectory, *, has_faults: bool = False) -> Iterator[Job]:
     """Set the run up if necessary, and hold the launcher's lock on it."""
     document = read_toml(job_path)
-    if run.is_set_up and read_manifest(run.kits_directory).gossip_job:
-        document = drop_removed_keys(document)
+    if run.is_set_up:
+        document = convert_document(document, read_manifest(run.kits_directory).gossip_job)
     job = parse_job(job_path, document)
     # Bad input must leave no directory behind, so the check comes before the lock.
     plan = None if run.is_set_up else check_job(job_path, may_fork=True)

@@ -4,11 +4,12 @@ Only the operator can sign a manifest, so the stored one never changes. Every re
 after checking its signature, and the result depends on nothing else.
 """
 
+import math
 from typing import Any
 
 import msgspec
 
-from gradmesh.job import Job, drop_removed_keys, resolve_defaults
+from gradmesh.job import REMOVED_KEYS, Job, resolve_defaults
 
 Tables = dict[str, Any]
 
@@ -55,6 +56,8 @@ _TARGET_ROUNDS = 1000
 # neither that number nor the model's size, but only such a job was given this few rounds.
 _AUTOMATIC_STEPS = 64
 _MAX_AUTOMATIC_ROUNDS = 99
+# With this many positive rows, a shard's sampling noise is about as long as their mean gradient.
+_NOISY_POSITIVE_COUNT = 100
 
 
 def convert_manifest(fields: Tables) -> Tables:
@@ -62,7 +65,7 @@ def convert_manifest(fields: Tables) -> Tables:
     if fields["format_version"] not in _GOSSIP_FORMATS:
         return fields
     stored = fields["job"]
-    given, training = select_given_keys(stored), stored["training"]
+    given, training = _select_given_keys(stored), stored["training"]
     # Settings that were tuned together stay together. Any other follows the present default.
     is_tuned = any(key in given["training"] for key in _OPTIMIZER_KEYS)
     kept_keys = _FIXED_TRAINING_KEYS + (_OPTIMIZER_KEYS if is_tuned else ())
@@ -70,14 +73,43 @@ def convert_manifest(fields: Tables) -> Tables:
     given["training"] |= _split_rounds(training["rounds"], _count_local_steps(fields))
     document = given | {name: stored[name] for name in ("data", "model", "sites")}
     job = resolve_defaults(msgspec.convert(document, Job, str_keys=True), document)
-    # The clip now reads the label deviation, so the allowance for it would count twice.
-    members = [m | {"allowance": 1.0} if m.get("label_deviation") else m for m in fields["members"]]
+    counts = (fields["encoding"]["positive_rate"] * count for count in fields["row_counts"])
+    members = [_convert_member(*pair) for pair in zip(fields["members"], counts, strict=True)]
     return fields | {"format_version": 4, "job": job, "members": members, "gossip_job": stored}
 
 
-def select_given_keys(stored: Tables) -> Tables:
+def convert_document(document: Tables, gossip_job: Tables | None) -> Tables:
+    """Return the job file of an existing run without the keys that only its release had."""
+    return _drop_removed_keys(document) if gossip_job else document
+
+
+def get_first_tables(document: Tables, gossip_job: Tables | None) -> tuple[Tables, Tables]:
+    """Return the values with which a run began, and those of them that its job file had set.
+
+    Args:
+        document: The run's copy of that file, which a gossip release did not store.
+    """
+    return (gossip_job, _select_given_keys(gossip_job)) if gossip_job else (document, document)
+
+
+def _convert_member(member: Tables, positive_count: float) -> Tables:
+    scale = math.sqrt(1 + _NOISY_POSITIVE_COUNT / (positive_count or math.inf))
+    # The clip now reads the label deviation, so the allowance for it would count twice.
+    allowance = {"allowance": 1.0} if member.get("label_deviation") else {}
+    return member | allowance | {"gradient_scale": scale}
+
+
+def _drop_removed_keys(document: Tables) -> Tables:
+    tables = {name: table for name, table in document.items() if name != "generations"}
+    for name, keys in REMOVED_KEYS.items():
+        if isinstance(table := tables.get(name), dict):
+            tables[name] = {key: value for key, value in table.items() if key not in keys}
+    return tables
+
+
+def _select_given_keys(stored: Tables) -> Tables:
     """Return the values that the job file must have set, because they were not the defaults."""
-    tables = drop_removed_keys(stored)
+    tables = _drop_removed_keys(stored)
     return {
         name: {key: value for key, value in tables[name].items() if value != defaults.get(key)}
         for name, defaults in _GOSSIP_DEFAULTS.items()

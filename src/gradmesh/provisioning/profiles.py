@@ -60,16 +60,6 @@ def add_profiles(
     return replace(manifest, members=tuple(members), tensors=describe_tensors(manifest, layout))
 
 
-def add_partial_profiles(manifest: Manifest, layout: ParameterLayout) -> Manifest:
-    """As `add_profiles`, for the manifest of an earlier release, which has only row counts."""
-    counts = (manifest.encoding.positive_rate * count for count in manifest.row_counts)
-    members = (
-        replace(member, gradient_scale=math.sqrt(1 + _NOISY_POSITIVE_COUNT / (count or math.inf)))
-        for member, count in zip(manifest.members, counts, strict=True)
-    )
-    return replace(manifest, members=tuple(members), tensors=describe_tensors(manifest, layout))
-
-
 def describe_added_member(manifest: Manifest, member: Member, shard: ShardStatistics) -> Member:
     if not shard.row_count:
         return member

@@ -8,6 +8,7 @@ from functools import partial
 from pathlib import Path
 from typing import Any, cast
 
+from msgspec.structs import replace
 from threadpoolctl import ThreadpoolController
 
 from gradmesh.arrays import FloatVector
@@ -24,7 +25,7 @@ from gradmesh.protocol import Learner
 from gradmesh.provisioning.initial_model import read_initial_parameters
 from gradmesh.provisioning.kit import Kit
 from gradmesh.provisioning.manifest import Manifest
-from gradmesh.provisioning.profiles import add_partial_profiles
+from gradmesh.provisioning.profiles import describe_tensors
 from gradmesh.provisioning.shard_identity import check_own_shard, save_shard_record
 from gradmesh.provisioning.validation_split import create_row_roles, split_shard
 from gradmesh.threads import DaemonExecutor
@@ -73,8 +74,8 @@ def run_worker(
     """
     index, manifest = get_worker_index(kit), kit.manifest
     trainer = create_checked_trainer(manifest)
-    if manifest.gossip_job:
-        manifest = add_partial_profiles(manifest, trainer.layout)
+    if not manifest.tensors:
+        manifest = replace(manifest, tensors=describe_tensors(manifest, trainer.layout))
         kit = dataclasses.replace(kit, manifest=manifest)
     limit_threads(thread_count)
     create_model = partial(create_initial_model, kit, trainer)
