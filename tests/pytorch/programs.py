@@ -359,6 +359,20 @@ PROGRAMS = {
     **{name: Program(**options, has_loop_state=True) for name, options in COUNTER_OPTIONS.items()},
 }
 COUNTER_PROGRAMS = {name: Program(**options) for name, options in COUNTER_OPTIONS.items()}
+# These read `round`, and their counters have no effect in the first 11 rounds.
+LATE_COUNTER_PROGRAMS = {
+    name: Program(
+        run_before=lambda loop, run_effect=run_effect: (
+            loop.mesh.round >= 0 and increment_count(loop) == 12 and run_effect(loop)
+        )
+    )
+    for name, run_effect in {
+        "rate": scale_rate,
+        "frozen_weight": lambda loop: loop.weight.requires_grad_(False),
+        "write": lambda loop: loop.weight.data.mul_(0.9).numel(),
+        "cleared_state": lambda loop: loop.optimizer.state.clear(),
+    }.items()
+}
 DIVERGING_PROGRAMS = {
     "unseeded_hook": Program(
         run_setup=add_hook(lambda loop: loop.weight.data.add_(np.random.default_rng().random()))

@@ -10,10 +10,11 @@ from tests.pytorch.lockstep import create_step
 class SingleLoop:
     """A `Learner`. `run_body` takes the round, and sets the gradients."""
 
-    def __init__(self, module, optimizer, run_body, schedulers=(), reads_round=True):
+    def __init__(self, module, optimizer, run_body, schedulers=(), reads_round=True, rank=0):
         self.optimizers = optimizer if isinstance(optimizer, list) else [optimizer]
         self.replica = Replica(FlatModule(module), self.optimizers, schedulers, 10_000)
-        self.learner = LoopLearner(self.replica, 1.0, 1, has_loop_state=False, is_first_start=False)
+        flags = {"has_loop_state": False, "is_first_start": False}
+        self.learner = LoopLearner(self.replica, 1.0, 1, **flags, rank=rank)
         self.run_body, self.reads_round = run_body, reads_round
         self.get_parameters, self.save_state = self.learner.get_parameters, self.learner.save_state
 

@@ -175,15 +175,13 @@ ROUND_FUNCTIONS = [
 class Loop:
     """`steps` has the rate and the weight decay with which each step has moved each parameter."""
 
-    def __init__(self, scheduler_name, edit_groups, state=None, reads_round=True):
+    def __init__(self, scheduler_name, edit_groups, state=None, **options):
         self.module = nn.ParameterList([torch.ones(1), torch.ones(1)])
         self.sgd = torch.optim.SGD([self.module[0]], lr=1.0)
         self.scheduler = SCHEDULERS[scheduler_name](self.sgd)
         self.sgd.step, self.steps = self.record_step, []
         self.edit_groups, self.edit_count = edit_groups, 0
-        self.worker = SingleLoop(
-            self.module, self.sgd, self.run_body, [self.scheduler], reads_round
-        )
+        self.worker = SingleLoop(self.module, self.sgd, self.run_body, [self.scheduler], **options)
         self.worker.load_state(state)
 
     def run_body(self, position):
@@ -283,18 +281,20 @@ def test_counter_with_any_interval_is_refused_after_a_restart(interval):
             run_only_worker(use_counter(scale_rate), [range(start), range(start, 30)])
 
 
-UNDECIDABLE = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it reads round")
-
-
-@pytest.mark.parametrize("reads_round", [False, pytest.param(True, marks=UNDECIDABLE)])
-def test_counter_is_refused_at_its_first_edit_after_a_restart(reads_round):
-    edit_groups = use_counter(scale_rate_at_epoch_end)
-    loop = Loop(
-        "constant", edit_groups, Loop("constant", edit_groups).worker.run_round(0), reads_round
-    )
+@pytest.mark.parametrize("edit_groups", [scale_rate_at_epoch_end, set_rate_by_epoch])
+@pytest.mark.parametrize(("reads_round", "rank"), [(False, 0), (False, None), (True, None)])
+def test_counter_is_refused_at_its_first_edit_after_a_restart(edit_groups, reads_round, rank):
+    state = Loop("constant", use_counter(edit_groups)).worker.run_round(0)
+    loop = Loop("constant", use_counter(edit_groups), state, reads_round=reads_round, rank=rank)
     with pytest.raises(InputError, match="not from the loop's own counter"):
         for position in range(1, ROUND_COUNT):
             loop.worker.run_round(position)
+
+
+@pytest.mark.parametrize("edit_groups", ROUND_FUNCTIONS)
+@pytest.mark.parametrize("start", [2, 4, 13])
+def test_counter_offset_changes_no_step_of_a_loop_that_follows_the_round(edit_groups, start):
+    run_only_worker(edit_groups, [range(start), [*range(start, 30), *range(3, 30)]], rank=2)
 
 
 def test_restarted_loop_sees_the_exact_values_of_literals_and_integers():

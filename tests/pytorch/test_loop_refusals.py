@@ -65,6 +65,27 @@ def test_loop_that_ends_before_the_job_prints_a_warning(
     assert caplog.text.count("does not hold the final model") == (step_count < 3)
 
 
+@pytest.mark.parametrize("logs_round", [False, True])
+def test_fixed_iteration_count_is_refused_if_a_round_repeats(provision_kits, tmp_path, logs_round):
+    provision_kits(tmp_path, 1, "rounds = 6\nlocal_steps = 1")
+
+    def run_loop(factors):
+        module, sgd, _ = create_program()
+        with start_worker(tmp_path, 0, module, sgd) as optimizer:
+            for factor in factors:
+                assert not logs_round or optimizer.round < 6
+                (factor * sum(item.sum() for item in module.parameters())).backward()
+                optimizer.step()
+            completed_counts.append(len(factors))
+        return optimizer
+
+    completed_counts = []
+    with pytest.raises(InputError, match=r"fixed number of iterations.* only in round 5"):
+        run_loop([1, 1, torch.inf, 1, 1, 1])
+    assert completed_counts == [6] * logs_round
+    assert run_loop([1]).is_finished
+
+
 def test_list_of_batches_is_refused(provision_kits, tmp_path):
     provision_kits(tmp_path, 1, "rounds = 3")
     refusal = pytest.raises(InputError, match="expected DataLoader")

@@ -8,6 +8,7 @@ from gradmesh.provisioning.provision import provision_job
 from tests.pytorch.programs import (
     COUNTER_PROGRAMS,
     DIVERGING_PROGRAMS,
+    LATE_COUNTER_PROGRAMS,
     PROGRAMS,
     ROUND_COUNT,
 )
@@ -17,6 +18,7 @@ from tests.pytorch.scripted_core import ScriptedCore
 SCENARIOS = {
     "stragglers": {"slow": None, "pause": None, "neutral": None, "lost_entry": 23},
     "restart_at_checkpoint": {"restart_all": 16},
+    "restart_before_edits": {"restart_all": 3},
     "repeated_requests": {"no_ops": None, "retries": None, "restart_all": 21},
     "mixed": {"liar": None, "mixed": None, "restart_one": 20, "restore": 21},
 }
@@ -66,6 +68,15 @@ def test_undeclared_counter_works_without_faults(check_program, name):
 def test_undeclared_counter_is_refused_after_a_fault(check_program, name, fault, position):
     with pytest.raises(InputError, match="loop_state"):
         check_program(COUNTER_PROGRAMS[name], {fault: position})
+
+
+@pytest.mark.parametrize(
+    "faults", [{"restart_all": 5}, {"restart_all": 8}, {"restore": 9}], ids=str
+)
+@pytest.mark.parametrize("name", LATE_COUNTER_PROGRAMS)
+def test_undeclared_counter_is_refused_at_its_first_effect(check_program, name, faults):
+    with pytest.raises(InputError, match="loop_state"):
+        check_program(LATE_COUNTER_PROGRAMS[name], faults)
 
 
 @pytest.mark.parametrize("name", DIVERGING_PROGRAMS)

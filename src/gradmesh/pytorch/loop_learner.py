@@ -4,9 +4,13 @@ A body is what the loop does between two rounds: the code after `step`, and then
 next one. A checkpoint lacks the loop's own variables, apart from `loop_state`. So after a restart,
 a skipped edit or a move to an earlier round, the loop first runs probes: bodies whose effects are
 discarded. They let those variables catch up with `round`, and show whether the edits follow it.
-journal/replicated-optimizer.md has the alternatives.
+
+Within one process, an undeclared counter and a flag that follows `round` both fail to repeat an
+edit. So workers also run different numbers of probes: their counters then edit in different rounds.
+journal/replicated-optimizer.md and journal/undeclared-counters.md have the alternatives.
 """
 
+import math
 from collections.abc import Generator
 from itertools import takewhile
 from typing import NamedTuple, TypeVar
@@ -26,6 +30,8 @@ from gradmesh.training.pytorch.schedule import (
 # The first body lacks the code after `step`, so a new process needs two to catch up.
 _CATCH_UP_COUNT = 2
 _MAX_PROBE_COUNT = 10
+# With three offsets, no quorum of workers has equal counters.
+_OFFSET_COUNT = 3
 _DIFFERENT_RUNS = "two runs of round {} make different edits"
 
 
@@ -40,14 +46,16 @@ class BodyResult(NamedTuple):
 
     Attributes:
         reads_round: Whether it has read `round`.
-        may_edit_after_step: Whether it has done so after `step`, and loops until the job ends.
+        reads_round_after_step: Whether it has done so after `step`.
+        loops_until_finished: Whether it has read `is_finished`, and so has spare iterations.
     """
 
     loss: float
     next_step_index: int
     is_loader_empty: bool = False
     reads_round: bool = True
-    may_edit_after_step: bool = False
+    reads_round_after_step: bool = False
+    loops_until_finished: bool = True
 
 
 class _Outcome(NamedTuple):
@@ -67,6 +75,7 @@ class LoopLearner:
     Args:
         has_loop_state: Whether the program has declared its variables, which waives the checks.
         is_first_start: Whether the program cannot have loaded a checkpoint of this job.
+        rank: The number of members with a lower index, or None for a job's only member.
     """
 
     def __init__(
@@ -77,16 +86,22 @@ class LoopLearner:
         *,
         has_loop_state: bool,
         is_first_start: bool,
+        rank: int | None,
     ) -> None:
         self._replica, self._schedule = replica, replica.schedule
         self._weight, self._local_steps = weight, local_steps
         self._has_loop_state, self._is_first_start = has_loop_state, is_first_start
+        self._rank = rank
         self.get_parameters, self.save_state = replica.get_parameters, replica.save_state
         # The positions from this process's first round to its highest one, and its latest round.
         self._positions = range(0)
         self._position = 0
         self._outcome = _Outcome(BodyResult(0.0, 0), {}, has_written=False)
         self._is_first_round = True
+        # Whether a restart or a repeat has shifted the loop's counters, and whether that is new.
+        self._is_shifted = self._needs_offset = False
+        # Whether the loop has also run the round before `_position`, and none after it.
+        self._is_consecutive = False
         # The cursor of `_outcome`, until the next step or load.
         self._step_index: int | None = None
         self._seen_settings = self._caught_up_settings = replica.program.current
@@ -100,16 +115,25 @@ class LoopLearner:
             step_count = self._local_steps if has_effects else task.step_count
             body = Body(task.position, task.step_index, step_count)
             yield from self._run_round(body, has_writes=self._replica.has_ever_written)
-        (loss, next_step_index, *_, may_edit), edits, _ = self._outcome
-        flags = {"is_first": self._is_first_round, "may_edit_after_step": may_edit}
-        return self._replica.create_gradient(edits, loss, next_step_index, self._weight, **flags)
+        result, edits, _ = self._outcome
+        return self._replica.create_gradient(
+            edits,
+            result.loss,
+            result.next_step_index,
+            self._weight,
+            is_first=self._is_first_round,
+            may_edit_after_step=result.reads_round_after_step and result.loops_until_finished,
+        )
 
     def apply_step(self, step: Step) -> LoopCall[None]:
         if self._replica.needs_body(step):
             body = Body(step.position, step.step_index, self._local_steps)
             yield from self._run_round(body, has_writes=True)
         self._retain_edits(self._schedule.edits, step.position)
-        self._replica.apply_step(step)
+        is_checked = self._is_consecutive and self._step_index is not None
+        settings = self._schedule.get_settings(step.position)
+        if self._replica.apply_step(step) and is_checked and not self._has_loop_state:
+            self._compare_edits(settings, self._schedule.edits.get(step.position, {}))
         self._future_edits.pop(step.position, None)
         self._step_index = None
 
@@ -130,6 +154,18 @@ class LoopLearner:
                     f"{key} starts as {initial.get(key)} here and as {expected.get(key)} in the "
                     "job; use the same optimizer and scheduler arguments on every worker"
                 )
+
+    def _compare_edits(self, settings: Settings, job_edits: Settings) -> None:
+        """Raise InputError if only the loop or only the job has changed an item in this round."""
+        own_edits = self._outcome.edits
+        unshared = {
+            key: value
+            for key, value in (own_edits | job_edits).items()
+            if (key in own_edits) != (key in job_edits) and not _is_close(value, settings.get(key))
+        }
+        if unshared and not self._outcome.result.is_loader_empty:
+            problem = f"the workers make different edits in round {self._position}"
+            raise _create_counter_error(problem, unshared)
 
     def _retain_edits(self, edits: dict[int, Settings], position: int) -> None:
         if next(reversed(edits), -1) >= position:
@@ -155,11 +191,16 @@ class LoopLearner:
         self._retain_edits(schedule.edits, position)
         has_history = schedule.edits or self._future_edits or has_writes
         is_restart = self._is_first_round and position > 0
-        has_jumped = is_restart or position < self._position or self._has_skipped_edit()
-        if has_history and has_jumped and not self._outcome.result.is_loader_empty:
-            snapshot = self._replica.save_state()
-            yield from self._run_probes(body)
-            self._replica.load_state(snapshot)
+        is_shift = is_restart or position < self._position
+        is_rerun = position == self._position and self._step_index is None
+        if is_shift or (is_rerun and not self._is_first_round):
+            self._is_shifted, self._needs_offset = True, not self._has_loop_state
+        elif self._needs_offset and position > self._position:
+            self._needs_offset = False
+            if self._has_witnesses() and (count := (self._rank or 0) % _OFFSET_COUNT):
+                yield from self._discard_effects(self._offset_counters(body, count))
+        if has_history and (is_shift or self._has_skipped_edit()):
+            yield from self._discard_effects(self._run_probes(body))
         settings = schedule.get_settings(position)
         if is_restart and not has_history:
             outcome = yield from self._run_first_body(body, settings)
@@ -175,9 +216,26 @@ class LoopLearner:
         if edits := compute_difference(settings, self._seen_settings):
             self._future_edits[position] = edits
         self._outcome, self._step_index = outcome._replace(edits=edits), body.step_index
+        if position != self._position or self._is_first_round:
+            is_next = position == self._position + 1 == self._positions.stop
+            self._is_consecutive = is_next and not self._is_first_round
         start = self._positions.start if self._positions else position
         self._positions = range(start, max(self._positions.stop, position + 1))
         self._position = position
+
+    def _has_witnesses(self) -> bool:
+        """Whether other workers run this loop with other offsets of their counters."""
+        return self._rank is not None and self._outcome.result.loops_until_finished
+
+    def _discard_effects(self, probes: LoopCall[None]) -> LoopCall[None]:
+        if not self._outcome.result.is_loader_empty:
+            snapshot = self._replica.save_state()
+            yield from probes
+            self._replica.load_state(snapshot)
+
+    def _offset_counters(self, body: Body, count: int) -> LoopCall[None]:
+        for _ in range(count):
+            yield from self._run_body(body._replace(position=self._position), self._seen_settings)
 
     def _run_body(self, body: Body, settings: Settings) -> LoopCall[_Outcome]:
         self._replica.start_body(settings)
@@ -259,16 +317,25 @@ class LoopLearner:
             raise _create_counter_error(
                 f"a repeat of round {position} has a new edit", outcome.edits
             )
-        if self._positions.start and not (schedule.last_edit or outcome.result.reads_round):
-            repeated = yield from self._run_body(body, settings)
-            if repeated.edits != outcome.edits:
+        may_be_flag = outcome.result.reads_round and self._has_witnesses()
+        if self._is_shifted and position and not (schedule.last_edit or may_be_flag):
+            earlier = yield from self._run_body(body._replace(position=position - 1), settings)
+            if earlier.edits == outcome.edits and not self._outcome.edits:
+                problem = f"a repeat of round {position - 1} has a new edit"
+                raise _create_counter_error(problem, outcome.edits)
+            if (yield from self._run_body(body, settings)).edits != outcome.edits:
                 raise _create_counter_error(_DIFFERENT_RUNS.format(position), outcome.edits)
+
+
+def _is_close(first: object, second: object) -> bool:
+    """The last bits of a computed value can depend on the machine."""
+    return type(first) is type(second) is float and math.isclose(first, second, rel_tol=1e-9)
 
 
 def _create_counter_error(problem: str, edits: Settings) -> InputError:
     names = ", ".join(sorted({key.rpartition("/")[-1] for key in edits}))
     return InputError(
         f"{problem} ({names}); compute edits from optimizer.round and not from the loop's own "
-        "counter, or keep that counter, or a scheduler that the loop steps, in loop_state. If you "
-        "have removed the edit from the program, pass loop_state={}"
+        "counter or rows, or keep that variable, or a scheduler that the loop steps, in "
+        "loop_state. If you have removed the edit from the program, pass loop_state={}"
     )

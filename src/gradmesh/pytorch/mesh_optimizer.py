@@ -83,6 +83,8 @@ class MeshOptimizer:
         self._iterator_thread: threading.Thread | None = None
         self._is_finished = self._is_running = False
         self._reads_round = self._reads_round_after_step = self._loops_until_finished = False
+        # Whether the loop has read `round` or `is_finished` since its last `step`.
+        self._has_read_progress = False
         self.applied_weights: dict[int, float] = {}
         self.missing_workers: tuple[int, ...] = ()
         self.clipped_workers: dict[int, float] = {}
@@ -96,29 +98,37 @@ class MeshOptimizer:
             flat_module, self._optimizers, schedulers, *lengths, max_gradient_norm, loop_state
         )
         row_count = worker_kit.get_row_count(self.worker_index)
+        indexes = worker_kit.create_membership().members.keys() - {self.worker_index}
         learner = LoopLearner(
             self._replica,
             worker_kit.manifest.compute_objective_weight(row_count),
             job.training.min_local_steps,
             has_loop_state=loop_state is not None,
             is_first_start=not path_exists(state_path / LAYOUT_FILE_NAME),
+            rank=sum(index < self.worker_index for index in indexes) if indexes else None,
         )
         warnings.filterwarnings("ignore", "GradScaler is going to stop passing", FutureWarning)
         worker_kit = add_module_layout(worker_kit, flat_module)
         self._worker = BackgroundWorker(worker_kit, state_path, flat_module.layout.parameter_count)
         self._bodies = self._worker.run_calls(learner)
         self._start_body(None)
+        # The calls of `step` that the job needs if no round repeats.
+        self._planned_step_count = job.training.min_local_steps * (
+            job.training.rounds - self._round * job.training.scheduler_rounds
+        )
 
     def __enter__(self) -> Self:
         return self
 
-    def __exit__(self, *_: object) -> None:
+    def __exit__(self, error_type: object, *_: object) -> None:
+        if error_type is None:
+            self._check_step_count()
         self.close()
 
     @property
     def round(self) -> int:
         """The steps of the schedule. It can skip, and it goes back when rounds are repeated."""
-        self._reads_round = True
+        self._reads_round = self._has_read_progress = True
         self._reads_round_after_step |= self._iterator_thread is None
         if self._is_running or self._is_finished:
             return self._round
@@ -127,7 +137,7 @@ class MeshOptimizer:
 
     @property
     def is_finished(self) -> bool:
-        self._loops_until_finished = True
+        self._loops_until_finished = self._has_read_progress = True
         return self._is_finished
 
     @property
@@ -164,11 +174,15 @@ class MeshOptimizer:
             GradmeshError: The worker failed, or was stopped or removed. In the last two cases, it
                 is also a `SystemExit` with the code 0.
         """
-        if grad_scaler and not self._unscale_gradients(grad_scaler):
-            return
-        if loss is not None:
-            self._losses.append(loss.detach() if isinstance(loss, Tensor) else loss)
-        self._add_step(is_loader_empty=False)
+        may_continue = self._has_read_progress or self._loops_until_finished
+        if not grad_scaler or self._unscale_gradients(grad_scaler):
+            if loss is not None:
+                self._losses.append(loss.detach() if isinstance(loss, Tensor) else loss)
+            self._add_step(is_loader_empty=False)
+        self._planned_step_count -= 1
+        self._has_read_progress = False
+        if not (may_continue or self._planned_step_count):
+            self._check_step_count()
 
     def iterate_batches(self, loader: DataLoader[Any]) -> Iterator[Any]:
         """Repeat `loader` until the job is over, always from the position of `step_index`.
@@ -210,6 +224,16 @@ class MeshOptimizer:
         self._is_running = False
         self._worker.close()
 
+    def _check_step_count(self) -> None:
+        """Refuse the end of a loop whose iterations would have sufficed without repeated rounds."""
+        if self._is_running and self._planned_step_count <= 0:
+            self.close()
+            raise InputError(
+                f"the loop has a fixed number of iterations, but rounds were repeated, and the "
+                f"job is only in round {self._round}; loop until optimizer.is_finished is true, "
+                "and run the program again to resume"
+            )
+
     def _unscale_gradients(self, scaler: GradScaler) -> bool:
         """Unscale those that the loop has not, and return whether all are finite."""
         states = scaler._per_optimizer_states
@@ -240,9 +264,8 @@ class MeshOptimizer:
             self._replica.assign_placeholders()
             return
         mean_loss = float(sum(self._losses)) / max(len(self._losses), 1)
-        may_edit_after_step = self._reads_round_after_step and self._loops_until_finished
-        flags = is_loader_empty, self._reads_round, may_edit_after_step
-        self._start_body(BodyResult(mean_loss, self.step_index, *flags))
+        flags = self._reads_round, self._reads_round_after_step, self._loops_until_finished
+        self._start_body(BodyResult(mean_loss, self.step_index, is_loader_empty, *flags))
 
     def _start_body(self, previous: BodyResult | None) -> None:
         """Execute the worker's calls until one needs the loop, or the job has ended."""

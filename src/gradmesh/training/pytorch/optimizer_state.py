@@ -72,10 +72,10 @@ class OptimizerState:
         ]
 
     def report_numbers(self) -> dict[str, tuple[float, int]]:
-        """Return each changed numeric attribute, and -1 if it differed from the last median."""
+        """Return each changed numeric attribute, and -1 if it differs by worker."""
         changes = self._find_changed_attributes().items()
         return {
-            key: (value, -(key in self._deviating_keys))
+            key: (value, -(key in self._deviating_keys or key in self._medians))
             for key, value in changes
             if _is_number(value)
         }

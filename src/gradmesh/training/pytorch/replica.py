@@ -67,7 +67,7 @@ class Report(Struct, frozen=True):
     """What a body has done apart from its gradient. An entry has the workers' median.
 
     Attributes:
-        step_count: The steps before it, which identify the report of a stale total.
+        step_count: The steps before it. As a string, it keeps stale totals out of the median.
         rates: The learning rate of each group, after `edits`.
         has_written: 1 if it changed a parameter or the optimizer's state.
         is_first: 1 if it is the first body of its process, which includes the program's setup.
@@ -77,7 +77,7 @@ class Report(Struct, frozen=True):
         frozen_indexes: The result of `GradientSum.list_frozen_indexes`.
     """
 
-    step_count: int
+    step_count: str
     edits: Settings = {}
     rates: list[float] = []
     has_written: int = 0
@@ -172,7 +172,7 @@ class Replica:
         for name, change in changes.items():
             views[name][...] = change
         self._own_report = report = Report(
-            self.step_count,
+            str(self.step_count),
             edits,
             [float(group["lr"]) for group in self._list_rated_groups()],
             int(self._has_written),
@@ -206,20 +206,21 @@ class Replica:
         lacks_objects = report.hook_count > self._hook_count or self.schedule.lacks_functions
         return lacks_objects or report.has_written > self._has_written
 
-    def apply_step(self, step: Step) -> None:
+    def apply_step(self, step: Step) -> bool:
+        """Return whether the step has the report of its round."""
         self.is_exact &= not self.needs_body(step)
         if not (self._has_jumped and self._optimizer_state.count_hooks()):
-            self._run_step(step)
-            return
+            return self._run_step(step)
         # A hook whose own variables the load has not restored gives two different results.
         snapshot = self.save_state()
         self._run_step(replace(step, gradient=step.gradient.copy()))
         projections = self._checks.project_samples(self._samples)
         self.load_state(snapshot)
-        self._run_step(step)
+        has_report = self._run_step(step)
         self._checks.compare_samples(self._samples, projections, step.position + 1, 0.0)
+        return has_report
 
-    def _run_step(self, step: Step) -> None:
+    def _run_step(self, step: Step) -> bool:
         self._has_jumped = False
         report, projections = self._decode_report(step)
         if projections and self.is_exact:
@@ -251,6 +252,7 @@ class Replica:
         self._has_written, previous_samples = False, self._samples
         self._record_state(used)
         self._checks.add_tolerance(previous_samples, self._samples)
+        return bool(report.rates)
 
     def get_parameters(self) -> FloatVector:
         return self.flat_module.create_vector()
@@ -309,9 +311,9 @@ class Replica:
     def _decode_report(self, step: Step) -> tuple[Report, list[float]]:
         if step.hyperparameters:
             fields, projections = insert_numbers(step.hyperparameters)
-            if (report := Report(*fields)).step_count == self.step_count:
+            if (report := Report(*fields)).step_count == str(self.step_count):
                 return report, projections
-        return Report(self.step_count), []
+        return Report(str(self.step_count)), []
 
     def _list_rated_groups(self) -> list[dict[str, Any]]:
         groups = (group for optimizer in self.optimizers for group in optimizer.param_groups)

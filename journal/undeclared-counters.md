@@ -1,0 +1,41 @@
+# Counters that a restart resets
+
+## Problem
+
+A loop halves its rate every 12 iterations of its own counter, and also reads `round`, for a log line. If all workers restart before the first
+edit, all counters restart together, and every edit comes late. A strict xfail recorded this as undecidable: within one process, that counter and
+`if round >= 12 and not is_done` both edit once, and neither repeats the edit in a second run of the round. Occasional writes had the same hole.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Refuse every edit that a rerun does not repeat | Refuses flags, which the manual allows. Used only where no other worker can be a witness |
+| Run the body of every earlier round at a restart | Exact for counters, but takes as long as the job so far. Not built |
+| Search the loop's frames for integers that change | `enumerate` and a progress bar would be refused beside any flag. Not built |
+| Return an `int` subclass from `round`, which records comparisons | A log line at the same round passes by coincidence. Not built |
+| Give the workers different counters | Chosen |
+
+In the round after a restart or a repeat, the worker of rank `r` runs `r % 3` discarded bodies. A flag still fires in one round on all workers.
+A counter fires in three different rounds, so no entry adopts the edit, and a worker whose edit the entry lacks raises an error. For a write, the
+existing comparison of parameters does. With two offsets, the half that has the lowest index would be a quorum, and continue with the wrong rate.
+The cost is at most two bodies and one copy of the state for each restart.
+
+The offsets run in the second round because the first lacks the code after `step`, and because the constructor must not show a round below the published one.
+
+## What I got wrong
+
+- I counted only a move to an earlier round as a shift. A restore by exactly one round runs the same round again, and 4 of 4 test programs were silently wrong.
+- The extra load exposed an older fault: if most workers loaded a checkpoint, a measured time in an optimizer's attribute equaled the median for one round,
+  and the next checkpoint had a different digest on every worker. An attribute that has differed now counts as differing from then on.
+- Stale totals took part in the median of the reports. Their step count is now part of the report's structure, so they form another group.
+
+## What remains
+
+A counter that never reaches its value after the restart causes nothing that could be checked. A script with its own checkpoints has the same limit.
+
+## Fixed iteration counts
+
+A warning left a loop's exit code at 0 with an unfinished model. An error on every early end would also hit programs that stop on purpose.
+The error now needs as many calls of `step` as the job would have taken without repeats. It comes from that `step` unless the loop watches `round` or
+`is_finished`, and otherwise from the end of the `with` block. An exit handler cannot set the exit code without `os._exit`, which would lose the program's unflushed files.
