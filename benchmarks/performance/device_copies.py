@@ -79,7 +79,16 @@ def main():
     ):
         for index in range(WARM_UP_ROUNDS + ROUND_COUNT):
             gradient = compute_gradient(GradientTask(index * step_count, step_count, index))
-            apply_step(Step(gradient.values, index, 0, gradient.usage, gradient.hyperparameters))
+            apply_step(
+                Step(
+                    gradient.values,
+                    index,
+                    0,
+                    gradient.usage,
+                    gradient.hyperparameters,
+                    tables=gradient.tables,
+                )
+            )
     total, copy, *_ = durations.values()
     durations["one minibatch"] = np.subtract(total, copy) / step_count
     size = trainer.layout.parameter_count

@@ -1,10 +1,10 @@
 """Synchronous rounds, without the network and the encoding."""
 
-from dataclasses import replace
+from copy import deepcopy
 
 import numpy as np
 
-from gradmesh.protocol import GradientTask, Step
+from gradmesh.protocol import GradientTask, Step, TableRows
 from gradmesh.protocol.reduce.proposals import _merge_hyperparameters
 from gradmesh.protocol.wire.pushes import Total
 from gradmesh.training.learner import create_learner
@@ -16,7 +16,16 @@ def create_step(gradients, position, step_index):
     usage = np.bitwise_or.reduce([np.frombuffer(item.usage, np.uint8) for item in gradients])
     totals = [Total(0, 0, 1, 1.0, 0, 0.0, hyperparameters=g.hyperparameters) for g in gradients]
     hyperparameters = _merge_hyperparameters(totals)
-    return Step(mean, position, step_index, usage.tobytes(), hyperparameters)
+    tables = [average_rows(parts) for parts in zip(*(g.tables for g in gradients), strict=True)]
+    return Step(mean, position, step_index, usage.tobytes(), hyperparameters, tables=tables)
+
+
+def average_rows(parts):
+    indexes = np.unique(np.concatenate([part.indexes for part in parts]))
+    values = np.zeros((len(indexes), parts[0].values.shape[1]), np.float32)
+    for part in parts:
+        values[indexes.searchsorted(part.indexes)] += part.values
+    return TableRows(indexes, values / len(parts))
 
 
 def encode_state(state):
@@ -35,7 +44,7 @@ def run_rounds(trainer, batch_sources, config, restart_rounds=3):
         gradients = [learner.compute_gradient(task) for learner in learners]
         step = create_step(gradients, position, task.step_index)
         for learner in learners:
-            learner.apply_step(replace(step, gradient=step.gradient.copy()))
+            learner.apply_step(deepcopy(step))
         state, *others = (learner.save_state() for learner in learners)
         assert all(encode_state(other) == encode_state(state) for other in others)
     return state.parameters

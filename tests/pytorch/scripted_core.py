@@ -3,6 +3,7 @@
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
+from copy import deepcopy
 from dataclasses import replace
 from functools import partial, wraps
 from queue import SimpleQueue
@@ -89,7 +90,7 @@ class ScriptedCore:
         if self.positions[index] < (position := max(self.checkpoints)):
             self.get_learner(index).load_state(self.checkpoints[position])
         for step in self.steps[max(position, self.positions[index]) :]:
-            self.get_learner(index).apply_step(replace(step, gradient=step.gradient.copy()))
+            self.get_learner(index).apply_step(deepcopy(step))
         self.positions[index] = len(self.steps)
 
     def run_round(self, position):

@@ -3,6 +3,7 @@
 from gradmesh.protocol import GradientTask
 from gradmesh.pytorch.loop_learner import BodyResult, LoopLearner
 from gradmesh.training.pytorch.flat_module import FlatModule, collect_parameters
+from gradmesh.training.pytorch.gradients import find_row_tables
 from gradmesh.training.pytorch.replica import Replica
 from tests.pytorch.lockstep import create_step
 
@@ -12,7 +13,9 @@ class SingleLoop:
 
     def __init__(self, module, optimizer, run_body, schedulers=(), reads_round=True, rank=0):
         self.optimizers = optimizer if isinstance(optimizer, list) else [optimizer]
-        self.replica = Replica(FlatModule(module), self.optimizers, schedulers, 10_000)
+        self.replica = Replica(
+            FlatModule(module, find_row_tables(module)), self.optimizers, schedulers, 10_000
+        )
         flags = {"has_loop_state": False, "is_first_start": False}
         self.learner = LoopLearner(self.replica, 1.0, 1, **flags, rank=rank)
         self.run_body, self.reads_round = run_body, reads_round

@@ -9,7 +9,7 @@ import torch
 from torch import nn
 from torch.optim.lr_scheduler import CosineAnnealingLR
 
-from gradmesh.protocol import decode_mask
+from gradmesh.protocol import TensorProfile, decode_mask
 from gradmesh.protocol.progress import replica as core_replica
 from gradmesh.simulation.faults import FaultPlan
 from gradmesh.simulation.scenario import Scenario, Timing
@@ -58,10 +58,14 @@ def compute_plain_model(name, size, step_count):
 def create_simulator(create_learner, size, round_count, faults=(), outbound_only=(), **changes):
     settings = create_settings(round_count, 64, reroute_rounds=round_count // 5)
     settings = msgspec.structs.replace(settings, local_steps=1, **changes)
-    topology, model = (
-        create_topology([size], outbound_only=outbound_only),
-        create_learner(0).get_parameters(),
-    )
+    topology, learner = create_topology([size], outbound_only=outbound_only), create_learner(0)
+    model, layout = learner.get_parameters(), learner.replica.flat_module.layout
+    if layout.sparse_names:
+        tensors = tuple(
+            TensorProfile(*tensor.shape, is_sparse=tensor.name in layout.sparse_names)
+            for tensor in layout.tensors
+        )
+        settings = msgspec.structs.replace(settings, tensors=tensors)
     plan = msgspec.convert({"faults": list(faults)}, FaultPlan)
     # The default restart would outlast these short jobs.
     options = {"faults": plan, "timing": Timing(restart_seconds=0.001)}

@@ -38,6 +38,7 @@ from gradmesh.protocol.progress.weights import (
     list_member_statuses,
     summarize_weights,
 )
+from gradmesh.protocol.reduce.blocks import MIN_LARGE_SIZE
 from gradmesh.protocol.reduce.clip_state import ClipState
 from gradmesh.protocol.reduce.replay import is_input_conserved, replay_total
 from gradmesh.protocol.reporting import create_status, list_checkpoint_statuses
@@ -125,6 +126,7 @@ __all__ = [
     "MAX_ALLOWANCE",
     "MAX_WORKER_COUNT",
     "MEMBERS_PER_ATTACKER",
+    "MIN_LARGE_SIZE",
     "SIGNATURE_SIZE",
     "TERMS_PER_VERSION",
     "TICKS_PER_TIMEOUT",

@@ -20,6 +20,7 @@ from gradmesh.pytorch.batches import count_epoch_positions, start_epoch
 from gradmesh.pytorch.fingerprint import LAYOUT_FILE_NAME, add_module_layout
 from gradmesh.pytorch.loop_learner import BodyResult, LoopLearner
 from gradmesh.training.pytorch.flat_module import FlatModule, collect_parameters
+from gradmesh.training.pytorch.gradients import find_row_tables
 from gradmesh.training.pytorch.replica import Replica
 from gradmesh.worker.events import describe_result
 from gradmesh.worker.lifecycle import get_worker_index
@@ -92,7 +93,7 @@ class MeshOptimizer:
         self._optimizers = optimizer if isinstance(optimizer, Sequence) else [optimizer]
         schedulers = scheduler if isinstance(scheduler, Sequence) else [scheduler]
         self._losses: list[Tensor | float] = []
-        flat_module = FlatModule(module)
+        flat_module = FlatModule(module, find_row_tables(module))
         lengths = job.training.rounds, job.training.scheduler_rounds
         self._replica = Replica(
             flat_module, self._optimizers, schedulers, *lengths, max_gradient_norm, loop_state

@@ -16,6 +16,7 @@ from torch import Tensor
 
 from gradmesh.arrays import FloatVector
 from gradmesh.errors import InputError
+from gradmesh.optimizers.vector_layout import select_dense_layout
 from gradmesh.training.pytorch.flat_module import FlatModule, find_embeddings
 from gradmesh.training.pytorch.serialization import MAX_NUMBER_COUNT
 
@@ -33,6 +34,7 @@ class SharedBuffers:
 
     def __init__(self, flat_module: FlatModule) -> None:
         self._flat_module = flat_module
+        self.dense_layout = select_dense_layout(flat_module.layout)
         self._bounded_tables = [m for m in find_embeddings(flat_module.module) if m.max_norm]
         self.record_values()
         self._initial = {n: item for n, item in self._values.items() if item.dtype.kind != "f"}
@@ -87,7 +89,7 @@ class SharedBuffers:
     @np.errstate(invalid="ignore")
     def apply_changes(self, gradient: FloatVector, remainders: Mapping[str, list[float]]) -> None:
         """Apply the mean and the median of `encode_changes`, and clear the buffers' gradient."""
-        means = self._flat_module.layout.split_vector(gradient) if self._values else {}
+        means = self.dense_layout.split_vector(gradient) if self._values else {}
         results = {}
         for name, values in self._values.items():
             step: Any = np.reshape(remainders[name], values.shape) if name in remainders else 0
@@ -105,7 +107,9 @@ class SharedBuffers:
         """Apply `max_norm` to the rows that any worker has looked up."""
         for table in self._bounded_tables:
             if table.max_norm and table.weight in gradients:
-                rows = gradients[table.weight].any(1).nonzero().ravel().to(table.weight.device)
+                gradient = gradients[table.weight]
+                rows = gradient._indices() if gradient.is_sparse else gradient.any(1).nonzero()
+                rows = rows.ravel().to(table.weight.device)
                 torch.embedding_renorm_(table.weight.data, rows, table.max_norm, table.norm_type)
 
     def export_content(self) -> dict[str, Any]:

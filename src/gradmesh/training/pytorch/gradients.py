@@ -1,19 +1,20 @@
 """Moves gradients between the `grad` of parameters and the vectors of the protocol.
 
-`usage` has one bit for each tensor, padded to whole bytes. Then it has one for each row of each
-table with `sparse=True`, padded likewise.
+`usage` has one bit for each tensor.
 """
 
 from collections.abc import Collection, Sequence
+from typing import NamedTuple
 
 import numpy as np
 import torch
-from torch import Tensor
+from torch import Tensor, nn
 from torch.optim import SGD, Adagrad, Optimizer, SparseAdam
 
 from gradmesh.arrays import FloatVector
 from gradmesh.buffers import allocate_array
-from gradmesh.training.pytorch.flat_module import FlatModule, find_sparse_tables
+from gradmesh.protocol import MIN_LARGE_SIZE, Step, TableRows
+from gradmesh.training.pytorch.flat_module import FlatModule, find_embeddings, find_sparse_tables
 
 # The parameters with a gradient, by index. A sparse table has the indexes of its rows.
 UsedRows = dict[int, Tensor | None]
@@ -21,18 +22,29 @@ UsedRows = dict[int, Tensor | None]
 _NEGATIVE_ZERO_BITS = -(2**31)
 
 
+class MeanGradient(NamedTuple):
+    """The fields of `Gradient` with these names."""
+
+    values: FloatVector
+    tables: list[TableRows]
+    usage: bytes
+
+
 class GradientSum:
-    """Call `add_gradients` after each backward pass."""
+    """Call `add_gradients` after each backward pass.
+
+    Attributes:
+        sparse_indexes: Those of the tables with `sparse=True`.
+    """
 
     def __init__(self, flat_module: FlatModule) -> None:
         self._flat_module = flat_module
-        tables = find_sparse_tables(flat_module.module)
-        self._row_bits: dict[int, slice] = {}
-        self._bit_count = _round_to_bytes(len(flat_module.sizes))
-        for index, parameter in flat_module.parameters.items():
-            if parameter in tables:
-                self._row_bits[index] = slice(self._bit_count, self._bit_count + len(parameter))
-                self._bit_count += _round_to_bytes(len(parameter))
+        layout, tables = flat_module.layout, find_sparse_tables(flat_module.module)
+        specs = dict(enumerate(layout.tensors))
+        self._table_indexes = [i for i, spec in specs.items() if spec.name in layout.sparse_names]
+        self._dense_shapes = {i: s.shape for i, s in specs.items() if i not in self._table_indexes}
+        self._dense_sizes = [flat_module.sizes[index] for index in self._dense_shapes]
+        self.sparse_indexes = {i for i, item in flat_module.parameters.items() if item in tables}
         self._placeholders: dict[int, Tensor] = {}
         self._sums: dict[int, Tensor] = {}
         self.minibatch_count = 0
@@ -46,7 +58,7 @@ class GradientSum:
         A loop that zeroes it makes it 0.0, and the parameter is then stepped, as in PyTorch. One
         that never clears gradients leaves it, and an unused parameter is then skipped.
         """
-        for index in {*stepped_indexes, *self._sums} - self._row_bits.keys():
+        for index in {*stepped_indexes, *self._sums} - self.sparse_indexes:
             parameter = self._flat_module.parameters[index]
             if index not in self._placeholders:
                 self._placeholders[index] = torch.full_like(parameter, -0.0)
@@ -84,35 +96,65 @@ class GradientSum:
         parameters = self._flat_module.parameters
         return sorted(index for index in self._sums if not parameters[index].requires_grad)
 
-    def compute_mean(self) -> tuple[FloatVector, bytes]:
-        """Return a new vector with the mean gradient, and its usage."""
-        values = allocate_array(self._flat_module.layout.parameter_count, np.dtype(np.float32))
-        bits = np.zeros(self._bit_count, bool)
-        for index, view in enumerate(self._flat_module.split_tensor(torch.from_numpy(values))):
-            bits[index] = (total := self._sums.get(index)) is not None
-            if total is None:
+    def compute_mean(self) -> MeanGradient:
+        """Return the mean gradient in new arrays."""
+        values = allocate_array(sum(self._dense_sizes), np.dtype(np.float32))
+        for index, view in self._split_dense_part(torch.from_numpy(values)).items():
+            if (total := self._sums.get(index)) is None:
                 view.zero_()
             elif total.is_sparse:
-                view.zero_().add_(total := total.cpu(), alpha=1 / self.minibatch_count)
+                view.zero_().add_(total.cpu(), alpha=1 / self.minibatch_count)
             elif total.is_cpu:
                 torch.div(total, self.minibatch_count, out=view)
             else:
                 view.copy_(total / self.minibatch_count)
-            if total is not None and index in self._row_bits:
-                rows = total._indices()[0].numpy() if total.is_sparse else slice(None)
-                bits[self._row_bits[index]][rows] = True
-        return values, np.packbits(bits).tobytes()
-
-    def decode_usage(self, usage: bytes) -> UsedRows:
-        data = np.frombuffer(usage or b"\xff" * (self._bit_count // 8), np.uint8)
-        bits, device = (
-            np.unpackbits(data, count=self._bit_count).view(bool),
-            self._flat_module.device,
+        usage = np.packbits([index in self._sums for index in range(len(self._flat_module.sizes))])
+        return MeanGradient(
+            values, list(map(self._compute_rows, self._table_indexes)), usage.tobytes()
         )
-        used: UsedRows = {index: None for index in self._flat_module.parameters if bits[index]}
-        for index in used.keys() & self._row_bits.keys():
-            used[index] = torch.from_numpy(np.flatnonzero(bits[self._row_bits[index]])).to(device)
-        return used
+
+    def decode_usage(self, usage: bytes) -> list[int]:
+        """Return the indexes of the parameters that have a gradient."""
+        bits = np.unpackbits(np.frombuffer(usage, np.uint8), count=len(self._flat_module.sizes))
+        return [index for index in self._flat_module.parameters if bits[index] or not usage]
+
+    def split_step(self, step: Step, indexes: Sequence[int]) -> dict[int, Tensor]:
+        """Return the gradients of these parameters, on their device. A table's is sparse."""
+        flat_module = self._flat_module
+        means = self._split_dense_part(flat_module.convert_vector(step.gradient))
+        for index, (rows, values) in zip(self._table_indexes, step.tables, strict=True):
+            shape = flat_module.parameters[index].shape
+            means[index] = torch.sparse_coo_tensor(
+                torch.tensor(rows[None], device=flat_module.device),
+                flat_module.convert_vector(values).view(len(rows), *shape[1:]),
+                shape,
+                check_invariants=False,
+                is_coalesced=True,
+            )
+        return {index: means[index] for index in indexes}
+
+    def _split_dense_part(self, values: Tensor) -> dict[int, Tensor]:
+        pairs = zip(
+            self._dense_shapes.items(), values.split_with_sizes(self._dense_sizes), strict=True
+        )
+        return {index: part.view(shape) for (index, shape), part in pairs}
+
+    def _compute_rows(self, index: int) -> TableRows:
+        parameter = self._flat_module.parameters[index]
+        if (total := self._sums.get(index)) is None:
+            rows, values = (
+                torch.empty(0, dtype=torch.int64),
+                parameter.new_empty(0, parameter.shape[1]),
+            )
+        elif total.is_sparse:
+            rows, inverse = torch.unique(total._indices()[0], return_inverse=True)
+            values = parameter.new_zeros(len(rows), parameter.shape[1])
+            values.index_add_(0, inverse, total._values())
+        else:
+            values = total.index_select(0, rows := total.any(1).nonzero().ravel())
+        if self.minibatch_count > 1:
+            values /= self.minibatch_count
+        return TableRows(rows.numpy(force=True), values.numpy(force=True))
 
     def _add_term(self, index: int, term: Tensor, *, may_keep: bool) -> None:
         if (total := self._sums.get(index)) is None:
@@ -121,6 +163,17 @@ class GradientSum:
             self._sums[index] = term + total
         else:
             total.add_(term)
+
+
+def find_row_tables(module: nn.Module) -> list[str]:
+    """Return the names of the tables that have `sparse=True`, or are large enough to save bytes."""
+    tables = {
+        embedding.weight
+        for embedding in find_embeddings(module)
+        if len(embedding.weight) > 1
+        and (embedding.sparse or embedding.weight.numel() >= MIN_LARGE_SIZE)
+    }
+    return [name for name, parameter in module.named_parameters() if parameter in tables]
 
 
 def find_sparse_parameters(optimizers: Sequence[Optimizer]) -> dict[Tensor, bool]:
@@ -138,17 +191,11 @@ def find_sparse_parameters(optimizers: Sequence[Optimizer]) -> dict[Tensor, bool
     }
 
 
-def convert_gradient(
-    parameter: Tensor, mean: Tensor, rows: Tensor | None, needs_sparse: bool | None
-) -> Tensor:
-    """Return `mean` as the optimizer needs it. `needs_sparse` is None if that refuses sparse."""
-    if needs_sparse and rows is None:
-        return mean.to_sparse(1)
-    if rows is not None and needs_sparse is not None and (needs_sparse or len(rows) < len(mean)):
-        values = mean.index_select(0, rows)
-        return torch.sparse_coo_tensor(
-            rows[None], values, mean.shape, check_invariants=False, is_coalesced=True
-        )
+def convert_gradient(parameter: Tensor, mean: Tensor, *, is_sparse: bool) -> Tensor:
+    """Return `mean` in the layout that the optimizer needs."""
+    if is_sparse:
+        return mean if mean.is_sparse else mean.to_sparse(1)
+    mean = mean.to_dense()
     # A fused step needs the parameter's strides.
     return mean if parameter.is_contiguous() else torch.empty_like(parameter).copy_(mean)
 
@@ -162,8 +209,7 @@ def clip_gradients(gradients: Sequence[Tensor], max_norm: float) -> None:
 
 
 def _is_negative_zero(tensor: Tensor) -> bool:
-    return not tensor.numel() or bool(tensor.view(torch.int32).max() == _NEGATIVE_ZERO_BITS)
-
-
-def _round_to_bytes(bit_count: int) -> int:
-    return bit_count + -bit_count % 8
+    """The first value decides for almost every gradient."""
+    bits = tensor.view(torch.int32)
+    parts = (bits[(0,) * bits.dim()], bits) if bits.numel() else ()
+    return all(part.max().item() == _NEGATIVE_ZERO_BITS for part in parts)

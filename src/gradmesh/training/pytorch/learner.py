@@ -31,17 +31,18 @@ class BuiltInReplica(Replica):
         state, parts = super().save_state(), self.optimizer.save_state().optimizer_parts
         return replace(state, optimizer_parts=[*state.optimizer_parts, *parts])
 
-    def _run_optimizers(self, step: Step, used: UsedRows) -> None:
+    def _run_optimizers(self, step: Step, indexes: list[int]) -> UsedRows:
         flat_module = self.flat_module
         means = flat_module.split_tensor(torch.from_numpy(step.gradient))
-        for index in flat_module.parameters.keys() - used.keys():
+        for index in flat_module.parameters.keys() - set(indexes):
             means[index].zero_()
-        self._buffers.renormalize_rows({flat_module.parameters[i]: means[i] for i in used})
+        self._buffers.renormalize_rows({flat_module.parameters[i]: means[i] for i in indexes})
         if self._has_written or self._buffers.list_bounded_tables():
             flat_module.store_vector(self.optimizer.get_parameters())
         self.optimizer.apply_step(step)
         flat_module.bind_vector(self.optimizer.get_parameters())
         self._buffers.restore_buffers()
+        return dict.fromkeys(indexes)
 
     def _load_content(self, content: dict[str, Any]) -> None:
         parameters = self.flat_module.store_vector(self.optimizer.get_parameters())

@@ -166,9 +166,9 @@ class Replica:
         """Return the result of the last body, whose settings must include `edits`."""
         if not self._has_run_body:
             return Gradient(None, 0.0, next_step_index, weight)
-        values, usage = self.gradient_sum.compute_mean()
+        values, tables, usage = self.gradient_sum.compute_mean()
         changes, remainders = self._buffer_changes
-        views = self.flat_module.layout.split_vector(values) if changes else {}
+        views = self._buffers.dense_layout.split_vector(values) if changes else {}
         for name, change in changes.items():
             views[name][...] = change
         self._own_report = report = Report(
@@ -196,6 +196,7 @@ class Replica:
             usage,
             hyperparameters,
             buffer_slices=self.flat_module.buffer_slices,
+            tables=tables,
         )
 
     def needs_body(self, step: Step) -> bool:
@@ -213,7 +214,8 @@ class Replica:
             return self._run_step(step)
         # A hook whose own variables the load has not restored gives two different results.
         snapshot = self.save_state()
-        self._run_step(replace(step, gradient=step.gradient.copy()))
+        tables = [rows._replace(values=rows.values.copy()) for rows in step.tables]
+        self._run_step(replace(step, gradient=step.gradient.copy(), tables=tables))
         projections = self._checks.project_samples(self._samples)
         self.load_state(snapshot)
         has_report = self._run_step(step)
@@ -236,13 +238,13 @@ class Replica:
         self._optimizer_state.assign_numbers(report.numbers)
         self._buffers.apply_changes(step.gradient, report.remainders)
         # A single worker can set any bit of the usage.
-        used = {
-            index: rows
-            for index, rows in self.gradient_sum.decode_usage(step.usage).items()
+        indexes = [
+            index
+            for index in self.gradient_sum.decode_usage(step.usage)
             if self.flat_module.parameters[index].requires_grad or index in report.frozen_indexes
-        }
+        ]
         self.gradient_sum.clear_sum()
-        self._run_optimizers(step, used)
+        used = self._run_optimizers(step, indexes)
         self.schedule.finish_step(step.position)
         self._checks.check_finite_values(used, step.position)
         self._buffers.record_values()
@@ -334,17 +336,21 @@ class Replica:
                 )
             group["lr"] = group["lr"].fill_(rate) if torch.is_tensor(group["lr"]) else rate
 
-    def _run_optimizers(self, step: Step, used: UsedRows) -> None:
+    def _run_optimizers(self, step: Step, indexes: list[int]) -> UsedRows:
+        """Step the parameters with these indexes. The result is checked for later writes."""
         flat_module, gradients = self.flat_module, []
-        means = flat_module.split_tensor(flat_module.convert_vector(step.gradient))
-        self._buffers.renormalize_rows({flat_module.parameters[i]: means[i] for i in used})
+        means, used = self.gradient_sum.split_step(step, indexes), dict.fromkeys(indexes)
+        self._buffers.renormalize_rows({flat_module.parameters[i]: means[i] for i in indexes})
         sparse = find_sparse_parameters(self._all_optimizers)
         for index, parameter in flat_module.parameters.items():
             parameter.grad = None
-            if index in used:
-                mean = convert_gradient(parameter, means[index], used[index], sparse.get(parameter))
-                parameter.grad = mean
-                gradients.append(mean)
+            if (mean := means.get(index)) is None:
+                continue
+            if has_rows := mean.is_sparse and index in self.gradient_sum.sparse_indexes:
+                used[index] = mean._indices()[0]
+            is_sparse = parameter in sparse and (has_rows or sparse[parameter])
+            parameter.grad = gradient = convert_gradient(parameter, mean, is_sparse=is_sparse)
+            gradients.append(gradient)
         if self._max_gradient_norm is not None:
             clip_gradients(gradients, self._max_gradient_norm)
         with _seed_generators(flat_module, self.step_count):
@@ -352,6 +358,7 @@ class Replica:
                 optimizer.step()
         for parameter in flat_module.parameters.values():
             parameter.grad = None
+        return used
 
 
 @contextmanager
