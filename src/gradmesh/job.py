@@ -178,7 +178,8 @@ def _list_contradictions(job: Job, document: dict[str, Any]) -> dict[str, bool]:
         rules[message] = is_logistic and key in model_keys
     if job.model.kind == "external":
         training_keys = ("rounds", "local_steps", "scheduler_rounds", "seed")
-        used_keys = {"data": (), "model": ("kind",), "training": training_keys}
+        data_keys = set(DataConfig.__struct_fields__) - {"holdout", "rescan_seconds"}
+        used_keys = {"data": data_keys, "model": ("kind",), "training": training_keys}
         for table, keys in used_keys.items():
             for key in document.get(table, {}):
                 message = f'{table}.{key} has no effect with model.kind = "external"; remove it'

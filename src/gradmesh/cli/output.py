@@ -213,7 +213,7 @@ def print_missing_workers(indexes: Sequence[int]) -> None:
 
 def print_plan(plan: "JobPlan") -> None:
     manifest = plan.manifest
-    if manifest.job.model.kind == "external":
+    if not plan.shards:
         rows = [[m.index, m.site, m.address or "no"] for m in manifest.members]
         print_table([["worker", "site", "listens"], *rows])
         return
@@ -224,7 +224,8 @@ def print_plan(plan: "JobPlan") -> None:
     print_table([["worker", "site", "listens", "rows", "shard"], *rows])
     _print_columns(plan)
     print(f"positive rate: {manifest.encoding.positive_rate:.4g}")
-    print(f"parameters: {plan.parameter_count}")
+    if plan.parameter_count:
+        print(f"parameters: {plan.parameter_count}")
 
 
 def _print_columns(plan: "JobPlan") -> None:

@@ -25,6 +25,7 @@ from gradmesh.data.statistics import (
 )
 from gradmesh.errors import InputError, prefix_errors
 from gradmesh.job import Job, check_key_effects, load_job, parse_job
+from gradmesh.layout import ParameterLayout
 from gradmesh.protocol import Member, Roster, Site, compute_digest
 from gradmesh.provisioning.factory_path import allow_factory_import
 from gradmesh.provisioning.manifest import Manifest
@@ -84,8 +85,13 @@ def check_job(
     job = parse_job(job_path, document := read_toml(job_path))
     allow_factory_import(job.model.factory, job_path.parent)
     with prefix_errors(job_path):
-        if job.model.kind == "external":
-            plan = _check_external_job(job, needs_addresses=needs_addresses)
+        if (is_external := job.model.kind == "external") and not needs_addresses:
+            raise InputError(f"{EXTERNAL_MODEL_MESSAGE}; it needs sites.addresses")
+        if is_external and "data" not in document and statistics_directory is None:
+            worker_count = max(sum(site.workers for site in job.sites), 1)
+            sites, members = _check_topology(job, worker_count, needs_addresses=True)
+            encoding = FeatureEncoding(label="", positive_rate=0.0)
+            plan = _plan_external_job(job, sites, members, [], encoding)
             check_key_effects(job, document, len(plan.manifest.members))
             return plan
         if statistics_directory is None:
@@ -103,6 +109,8 @@ def check_job(
         encoding = merge_statistics(shards, job.data)
         if not allows_duplicates and (message := next(describe_duplicate_shards(shards), None)):
             raise InputError(message)
+        if is_external:
+            return _plan_external_job(job, sites, members, shards, encoding)
         parameters = None
         if job.model.initial:
             path, model_keys = job_path.parent / job.model.initial, document["model"]
@@ -188,22 +196,30 @@ def _check_topology(
     return sites, assign_addresses(job, members) if needs_addresses else members
 
 
-def _check_external_job(job: Job, *, needs_addresses: bool) -> JobPlan:
-    """The manifest has no encoding and no layout. Workers compare layouts in their handshakes."""
-    if not needs_addresses:
-        raise InputError(f"{EXTERNAL_MODEL_MESSAGE}; it needs sites.addresses")
-    worker_count = sum(site.workers for site in job.sites)
-    sites, members = _check_topology(job, max(worker_count, 1), needs_addresses=True)
+def _plan_external_job(
+    job: Job,
+    sites: tuple[Site, ...],
+    members: tuple[Member, ...],
+    shards: list[ShardStatistics],
+    encoding: FeatureEncoding,
+) -> JobPlan:
+    """Only the clip uses `encoding`. Workers compare their modules' layouts in their handshakes."""
     manifest = Manifest(
         job_id=secrets.token_hex(8),
         job=job,
         sites=sites,
         members=members,
-        row_counts=(0,) * worker_count,
-        encoding=FeatureEncoding(label="", positive_rate=0.0),
+        row_counts=tuple(shard.row_count for shard in shards) or (0,) * len(members),
+        shard_fingerprints=tuple(shard.fingerprint for shard in shards),
+        row_digests=tuple(map(compute_row_digest, shards)),
+        encoding=encoding,
         model_layout="",
     )
-    return JobPlan(manifest, [], 0)
+    if shards:
+        frequencies = merge_frequencies(shards, job.data, encoding)
+        manifest = replace(manifest, bucket_frequencies=frequencies)
+        manifest = add_profiles(manifest, shards, ParameterLayout(()))
+    return JobPlan(manifest, shards, 0)
 
 
 def _inherit_model(

@@ -76,6 +76,9 @@ def describe_tensors(manifest: Manifest, layout: ParameterLayout) -> tuple[Tenso
 def _describe_tensor(manifest: Manifest, tensor: TensorSpec) -> TensorProfile:
     row_count, *others = [size for size in tensor.shape if size != 1] or [1]
     profile = TensorProfile(row_count, math.prod(others), row_count >= MIN_TABLE_ROW_COUNT)
+    if manifest.job.model.kind == "external":
+        # The program has its own encoding.
+        return profile
     if row_count == manifest.encoding.bucket_count > 0:
         profile = replace(profile, is_table=True, frequency=_compute_offset(manifest))
         frequencies = manifest.bucket_frequencies

@@ -11,9 +11,11 @@ journal/replicated-optimizer.md and journal/undeclared-counters.md have the alte
 """
 
 import math
-from collections.abc import Generator
+from collections.abc import Callable, Generator
 from itertools import takewhile
 from typing import NamedTuple, TypeVar
+
+from torch import Tensor
 
 from gradmesh.errors import InputError
 from gradmesh.migration.pytorch_state import complete_edits, has_incomplete_edits
@@ -56,6 +58,7 @@ class BodyResult(NamedTuple):
     reads_round: bool = True
     reads_round_after_step: bool = False
     loops_until_finished: bool = True
+    zero_label_loss: Callable[[], Tensor] | None = None
 
 
 class _Outcome(NamedTuple):
@@ -92,6 +95,7 @@ class LoopLearner:
         self._weight, self._local_steps = weight, local_steps
         self._has_loop_state, self._is_first_start = has_loop_state, is_first_start
         self._rank = rank
+        self._error: Exception | None = None
         self.get_parameters, self.save_state = replica.get_parameters, replica.save_state
         # The positions from this process's first round to its highest one, and its latest round.
         self._positions = range(0)
@@ -109,13 +113,27 @@ class LoopLearner:
         self._future_edits: dict[int, Settings] = {}
 
     def compute_gradient(self, task: GradientTask) -> LoopCall[Gradient]:
+        # The core ignores an error of a task with zero labels, and expects the next to repeat it.
+        if self._error:
+            raise self._error
+        try:
+            return (yield from self._compute_gradient(task))
+        except Exception as error:
+            self._error = error
+            raise
+
+    def _compute_gradient(self, task: GradientTask) -> LoopCall[Gradient]:
         if (task.position, task.step_index) != (self._position, self._step_index):
             # Fewer iterations could change what such a loop does.
             has_effects = self._outcome.edits or self._replica.has_ever_written
-            step_count = self._local_steps if has_effects else task.step_count
+            step_count = (
+                self._local_steps if has_effects or task.has_zero_labels else task.step_count
+            )
             body = Body(task.position, task.step_index, step_count)
             yield from self._run_round(body, has_writes=self._replica.has_ever_written)
         result, edits, _ = self._outcome
+        if task.has_zero_labels and result.zero_label_loss:
+            return self._replica.compute_extra_gradient(result.zero_label_loss, self._weight)
         return self._replica.create_gradient(
             edits,
             result.loss,
@@ -156,12 +174,17 @@ class LoopLearner:
                 )
 
     def _compare_edits(self, settings: Settings, job_edits: Settings) -> None:
-        """Raise InputError if only the loop or only the job has changed an item in this round."""
-        own_edits = self._outcome.edits
+        """Raise InputError if only the loop or only the job has changed an item in this round.
+
+        An item that changes in every round takes the median, which can equal a worker's next value.
+        """
+        own_edits, previous = self._outcome.edits, self._schedule.edits.get(self._position - 1, {})
         unshared = {
             key: value
             for key, value in (own_edits | job_edits).items()
-            if (key in own_edits) != (key in job_edits) and not _is_close(value, settings.get(key))
+            if (key in own_edits) != (key in job_edits)
+            and key not in previous
+            and not _is_close(value, settings.get(key))
         }
         if unshared and not self._outcome.result.is_loader_empty:
             problem = f"the workers make different edits in round {self._position}"

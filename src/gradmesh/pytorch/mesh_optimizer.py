@@ -2,7 +2,7 @@
 
 import threading
 import warnings
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import Any, Self
 
@@ -90,6 +90,7 @@ class MeshOptimizer:
         self.missing_workers: tuple[int, ...] = ()
         self.clipped_workers: dict[int, float] = {}
         self._training = job.training
+        self._has_statistics = worker_kit.manifest.encoding.positive_rate > 0
         self._optimizers = optimizer if isinstance(optimizer, Sequence) else [optimizer]
         schedulers = scheduler if isinstance(scheduler, Sequence) else [scheduler]
         self._losses: list[Tensor | float] = []
@@ -165,21 +166,35 @@ class MeshOptimizer:
             optimizer.zero_grad(set_to_none)
 
     def step(
-        self, loss: Tensor | float | None = None, *, grad_scaler: GradScaler | None = None
+        self,
+        loss: Tensor | float | None = None,
+        *,
+        zero_label_loss: Callable[[], Tensor] | None = None,
+        grad_scaler: GradScaler | None = None,
     ) -> None:
-        """Consume the gradients. `loss` is only reported, by `gradmesh status`.
+        """Consume the gradients.
 
         The last one of a round waits for the workers' mean gradient, and steps the optimizers.
+
+        Args:
+            loss: For `gradmesh status` and for the defence.
+            zero_label_loss: Computes the loss of the same batch with the label 0 in every row. The
+                defence calls it in a few rounds. A job with shard statistics needs it and `loss`.
 
         Raises:
             GradmeshError: The worker failed, or was stopped or removed. In the last two cases, it
                 is also a `SystemExit` with the code 0.
         """
+        if self._has_statistics and (loss is None or zero_label_loss is None):
+            raise InputError(
+                "the job has shard statistics, so step needs the arguments loss and "
+                "zero_label_loss; pass a function that returns the batch's loss with the label 0"
+            )
         may_continue = self._has_read_progress or self._loops_until_finished
         if not grad_scaler or self._unscale_gradients(grad_scaler):
             if loss is not None:
                 self._losses.append(loss.detach() if isinstance(loss, Tensor) else loss)
-            self._add_step(is_loader_empty=False)
+            self._add_step(is_loader_empty=False, zero_label_loss=zero_label_loss)
         self._planned_step_count -= 1
         self._has_read_progress = False
         if not (may_continue or self._planned_step_count):
@@ -244,7 +259,9 @@ class MeshOptimizer:
         owners = (self, *self._optimizers)
         return not any(any(states[id(item)]["found_inf_per_device"].values()) for item in owners)
 
-    def _add_step(self, is_loader_empty: bool) -> None:
+    def _add_step(
+        self, is_loader_empty: bool, zero_label_loss: Callable[[], Tensor] | None = None
+    ) -> None:
         if not self._is_running:
             raise GradmeshError("the worker has exited; end the loop once is_finished is true")
         if self._iterator_thread not in (None, threading.current_thread()):
@@ -266,7 +283,9 @@ class MeshOptimizer:
             return
         mean_loss = float(sum(self._losses)) / max(len(self._losses), 1)
         flags = self._reads_round, self._reads_round_after_step, self._loops_until_finished
-        self._start_body(BodyResult(mean_loss, self.step_index, is_loader_empty, *flags))
+        self._start_body(
+            BodyResult(mean_loss, self.step_index, is_loader_empty, *flags, zero_label_loss)
+        )
 
     def _start_body(self, previous: BodyResult | None) -> None:
         """Execute the worker's calls until one needs the loop, or the job has ended."""

@@ -19,7 +19,7 @@ stepped up to `position`, and `settings` has only what the optimizers have chang
 """
 
 import math
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import replace
 from typing import Any
@@ -27,6 +27,7 @@ from typing import Any
 import torch
 from msgspec import Struct
 from msgspec.structs import astuple
+from torch import Tensor
 from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler
 
@@ -34,7 +35,7 @@ from gradmesh.arrays import FloatVector
 from gradmesh.errors import InputError
 from gradmesh.protocol import Gradient, LearnerState, Step
 from gradmesh.training.pytorch.buffer_averaging import SharedBuffers
-from gradmesh.training.pytorch.flat_module import FlatModule
+from gradmesh.training.pytorch.flat_module import FlatModule, collect_parameters
 from gradmesh.training.pytorch.gradients import (
     GradientSum,
     UsedRows,
@@ -198,6 +199,21 @@ class Replica:
             buffer_slices=self.flat_module.buffer_slices,
             tables=tables,
         )
+
+    @torch.enable_grad()
+    def compute_extra_gradient(self, compute_loss: Callable[[], Tensor], weight: float) -> Gradient:
+        """Return a gradient that no step uses. It leaves the result of the last body unchanged."""
+        gradient_sum, trained = GradientSum(self.flat_module), collect_parameters(self.optimizers)
+        parameters = [parameter for parameter in trained if parameter.requires_grad]
+        gradients = torch.autograd.grad(loss := compute_loss(), parameters, allow_unused=True)
+        for parameter, gradient in zip(parameters, gradients, strict=True):
+            parameter.grad = gradient
+        gradient_sum.add_gradients(trained, may_keep=True)
+        self._buffers.restore_buffers()
+        self._buffers.restore_tables()
+        values, tables, _ = gradient_sum.compute_mean()
+        slices = self.flat_module.buffer_slices
+        return Gradient(values, loss.item(), 0, weight, buffer_slices=slices, tables=tables)
 
     def needs_body(self, step: Step) -> bool:
         """Whether the step follows writes, or uses hooks, that only a body can give this worker."""
