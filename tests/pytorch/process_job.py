@@ -25,7 +25,7 @@ from tests.pytorch import programs
 from tests.pytorch.scripted_core import add_rounding_error
 
 CONTEXT = multiprocessing.get_context("fork")
-KILL_POSITION = 21
+KILL_POSITION, EARLY_KILL_POSITION = 21, 5
 LIAR_INDEX, SLOW_INDEX = 1, 2
 
 
@@ -40,7 +40,7 @@ def record_contributors(path):
 
 
 def forbid_stale_totals():
-    """Plain PyTorch has no equivalent of them, and a busy machine causes some."""
+    """A busy machine causes some. test_default_jobs.py has a reference that follows them."""
 
     def create_strict_settings(manifest):
         return msgspec.structs.replace(create_settings(manifest), max_total_age=0)
@@ -74,16 +74,17 @@ def run_worker(directory, index, table_name, name, faults, is_killed):
         return MeshOptimizer(module, kit=kit, state_directory=state_directory, **options)
 
     def read_batch(position):
-        if is_killed and position == KILL_POSITION:
+        if is_killed and position == (EARLY_KILL_POSITION if "early" in faults else KILL_POSITION):
             os.kill(os.getpid(), signal.SIGKILL)
         time.sleep(0.03 * ("slow" in faults and index == SLOW_INDEX))
         return programs.create_batch(index, position)
 
     torch.set_num_threads(1)
-    forbid_stale_totals()
     record_contributors(directory / f"steps-{index}")
-    if "liar" in faults and index == LIAR_INDEX:
-        falsify_reports()
+    if "liar" in faults:
+        forbid_stale_totals()
+        if index == LIAR_INDEX:
+            falsify_reports()
     try:
         result = getattr(programs, table_name)[name].run(wrap_optimizer, read_batch)
     except InputError as error:

@@ -7,7 +7,13 @@ import torch
 
 from gradmesh.errors import InputError
 from tests.pytorch.process_job import run_processes
-from tests.pytorch.programs import COUNTER_PROGRAMS, DIVERGING_PROGRAMS, PROGRAMS, ROUND_COUNT
+from tests.pytorch.programs import (
+    COUNTER_PROGRAMS,
+    DIVERGING_PROGRAMS,
+    LATE_COUNTER_PROGRAMS,
+    PROGRAMS,
+    ROUND_COUNT,
+)
 
 TRAINING = f"rounds = {ROUND_COUNT}\nlocal_steps = 1"
 
@@ -47,6 +53,13 @@ def test_undeclared_counter_is_refused_after_a_restart(provision_kits, tmp_path,
     provision_kits(tmp_path, 3, TRAINING)
     with pytest.raises(InputError, match="loop_state"):
         run_processes(tmp_path, 3, name, {"restart_all"}, "COUNTER_PROGRAMS")
+
+
+@pytest.mark.parametrize("name", select_names(LATE_COUNTER_PROGRAMS, "rate"))
+def test_undeclared_counter_is_refused_at_its_first_effect(provision_kits, tmp_path, name):
+    provision_kits(tmp_path, 3, TRAINING)
+    with pytest.raises(InputError, match="loop_state"):
+        run_processes(tmp_path, 3, name, {"restart_all", "early"}, "LATE_COUNTER_PROGRAMS")
 
 
 @pytest.mark.parametrize("name", select_names(DIVERGING_PROGRAMS, "step_in_backward"))

@@ -1,5 +1,6 @@
 """A simulated job gives the values of one process, across failovers, restarts and restores."""
 
+import math
 from unittest.mock import patch
 
 import msgspec
@@ -62,7 +63,11 @@ def create_simulator(create_learner, size, round_count, faults=(), outbound_only
     model, layout = learner.get_parameters(), learner.replica.flat_module.layout
     if layout.sparse_names:
         tensors = tuple(
-            TensorProfile(*tensor.shape, is_sparse=tensor.name in layout.sparse_names)
+            TensorProfile(
+                tensor.shape[0],
+                math.prod(tensor.shape[1:]),
+                is_sparse=tensor.name in layout.sparse_names,
+            )
             for tensor in layout.tensors
         )
         settings = msgspec.structs.replace(settings, tensors=tensors)
