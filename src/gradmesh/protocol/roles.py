@@ -107,7 +107,7 @@ class TermRoles:
                 self.cosigner.receive_message(link, message, self.router.parent)
         elif (push := message.push).sender != link.peer:
             raise ValueError(f"its push begins with the vote of worker {push.sender}")
-        elif self._is_current(max(vote.term for vote in push.votes.values())):
+        elif self._is_current(max(vote.term for _, vote in push.listed_votes)):
             self.inbox.receive_push(push)
 
     def poll(self, subtree: Subtree, start_deadline: float, now: float) -> None:

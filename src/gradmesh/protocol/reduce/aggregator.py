@@ -80,7 +80,8 @@ class Aggregator:
         context, (selected, duplicate_mask) = self._inbox.context, select_pushes(pushes)
         if duplicate_mask:
             # Only a new round separates these workers, and only the leader can start it.
-            envelopes = tuple(envelope for push in pushes for envelope in push.envelopes)
+            # Each vote is listed once, or a transient cycle of parents would multiply them.
+            envelopes = tuple(dict.fromkeys(item for push in pushes for item in push.envelopes))
             self._finish_sum(parent, Push(context.head, envelopes), now)
         elif len(selected) == 1:
             self._finish_sum(parent, selected[0], now)

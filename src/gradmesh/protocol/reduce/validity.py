@@ -7,7 +7,7 @@ from gradmesh.protocol.reduce.context import RoundContext
 from gradmesh.protocol.reduce.summaries import verify_summaries
 from gradmesh.protocol.reduce.summing import check_push
 from gradmesh.protocol.wire.pushes import Push, Total, Vote
-from gradmesh.protocol.wire.signatures import Signer, decode_statement, verify_envelope
+from gradmesh.protocol.wire.signatures import Signer, verify_envelope
 
 
 class Selection(NamedTuple):
@@ -38,7 +38,7 @@ def list_current_votes(context: RoundContext, pushes: Sequence[Push]) -> dict[in
     return {
         index: vote
         for push in pushes
-        for index, vote in push.votes.items()
+        for index, vote in push.listed_votes
         if vote.head == context.head and vote.term == context.term
     }
 
@@ -50,9 +50,7 @@ def verify_push(push: Push, parent: int, context: RoundContext, signer: Signer) 
     """
     membership, parents = context.roster.membership, {parent}
     is_conflict = len(push.votes) < len(push.envelopes)
-    for envelope in push.envelopes:
-        index = envelope.index
-        vote = decode_statement(envelope.content, Vote) if is_conflict else push.votes[index]
+    for envelope, (index, vote) in zip(push.envelopes, push.listed_votes, strict=True):
         if index not in membership.members and index not in membership.former_members:
             raise ValueError(f"a push has a vote of worker {index}, which is no member")
         if vote.term != context.term and (vote.term or vote.total):
@@ -89,7 +87,6 @@ def select_pushes(pushes: Sequence[Push]) -> Selection:
 def _find_duplicates(pushes: Sequence[Push]) -> int:
     parents: dict[int, int] = {}
     mask = 0
-    for envelope in (envelope for push in pushes for envelope in push.envelopes):
-        parent = decode_statement(envelope.content, Vote).parent
-        mask |= (parents.setdefault(envelope.index, parent) != parent) << envelope.index
+    for index, vote in (item for push in pushes for item in push.listed_votes):
+        mask |= (parents.setdefault(index, vote.parent) != vote.parent) << index
     return mask

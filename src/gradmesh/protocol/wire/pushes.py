@@ -170,9 +170,16 @@ class Push(Struct, frozen=True, array_like=True, omit_defaults=True, dict=True):
     average_digests: Annotated[dict[WorkerIndex, Digest], PER_WORKER] = {}
 
     @cached_property
+    def listed_votes(self) -> list[tuple[int, Vote]]:
+        """Each with its worker's index, which repeats in a push that reports duplicates.
+
+        Raises ValueError if one is malformed.
+        """
+        return [(item.index, decode_statement(item.content, Vote)) for item in self.envelopes]
+
+    @cached_property
     def votes(self) -> dict[int, Vote]:
-        """The votes by worker index, in order. Raises ValueError if one is malformed."""
-        return {item.index: decode_statement(item.content, Vote) for item in self.envelopes}
+        return dict(self.listed_votes)
 
     @cached_property
     def weights(self) -> dict[int, float]:

@@ -1,0 +1,36 @@
+"""Pushes that report a worker with two parents."""
+
+from types import SimpleNamespace
+
+import pytest
+
+from gradmesh.protocol import Push, Vote
+from gradmesh.protocol.reduce.aggregator import Aggregator
+from gradmesh.protocol.reduce.validity import list_current_votes
+from tests.protocol.parents import CONTEXT, create_push, sign_vote, verify_child
+
+
+@pytest.mark.parametrize("step", [1, -1])
+def test_a_vote_counts_beside_an_earlier_abstention_of_its_worker(step):
+    own, other, voted = (create_push(*item).envelopes[0] for item in [(1, 0), (2, 1), (3, 1)])
+    abstained = sign_vote(3, Vote(0, CONTEXT.head, 2))
+    push = Push(CONTEXT.head, (own, other, *(voted, abstained)[::step]))
+    verify_child(push, 0)
+    assert list_current_votes(CONTEXT, [push]).keys() == {1, 2, 3}
+
+
+def test_a_cycle_of_parents_does_not_lengthen_a_report():
+    def report_duplicates(index, parent, child_push):
+        sent = []
+        aggregator = SimpleNamespace(
+            _inbox=SimpleNamespace(context=CONTEXT), _finish_sum=lambda *a: sent.append(a[1])
+        )
+        pushes = [create_push(index, parent), child_push, create_push(3, index)]
+        Aggregator._sum_pushes(aggregator, pushes, parent, 0.0)
+        verify_child(sent[0], parent)
+        return sent[0]
+
+    push = Push(CONTEXT.head, create_push(2, 1).envelopes + create_push(3, 2).envelopes * 2)
+    for _ in range(5):
+        push = report_duplicates(2, 1, report_duplicates(1, 2, push))
+    assert len(push.envelopes) == 4
