@@ -206,7 +206,7 @@ class Node:
         was_responsive = links.is_responsive(peer, now) and link in links.live_links
         previous_state, is_premature = link.state, False
         received, has_loss = link.receive_packet(packet, now)
-        links.live_links[link] = links.due_links[link] = None
+        links.record_packet(link, packet, now)
         if has_loss:
             self._timeouts.record_loss()
         try:
@@ -252,7 +252,9 @@ class Node:
 
     @property
     def _is_final(self) -> bool:
-        return self.committed_state.plan.is_final
+        """A later term can replace the entry that proves the end, and then needs votes again."""
+        header = self.state.header
+        return self.committed_state.plan.is_final and (header is None or header.commits_parent)
 
     @property
     def _subtree(self) -> Subtree:
@@ -459,15 +461,16 @@ class Node:
             self._follower.poll(sources, now)
         is_fetching_base = self._follower.is_fetching_base
         training.poll(self.roles.inbox.context, router, now, is_fetching_base=is_fetching_base)
-        if self._is_final and (self.replica.is_current or training.is_stalled):
+        if self.committed_state.plan.is_final and (self.replica.is_current or training.is_stalled):
             self.completion.read_result()
 
     def _poll_roles(self, now: float) -> None:
         roles, context, network = self.roles, self.roles.inbox.context, self.settings.network
-        if self._is_final:
+        if self.committed_state.plan.is_final:
             self._is_stopping = self.completion.may_exit(context.roster, self.links, now)
-            return
-        if self.index in self.membership.former_members:
+            if self._is_final:
+                return
+        elif self.index in self.membership.former_members:
             committed_roster = self._verifier.rosters.get_roster(self.committed_state.entry.term)
             is_confirmed = self.index in committed_roster.membership.former_members
             is_abandoned = now >= self._term_started_at + network.start_timeout_seconds

@@ -5,6 +5,9 @@ The connection that a worker dials and the one that it accepts from the same pee
 Senders keep no queue. Each role *offers* what the peer should have, under a slot and a key, and the
 link sends it unless that key is the slot's latest. A lost packet or a restart of the peer clears
 the slots, so the next offer is sent again.
+
+Gossip travels on every live link, but keeps none alive. Otherwise the links of a waiting job, whose
+workers search for parents, would grow into a full mesh.
 """
 
 import math
@@ -30,6 +33,8 @@ class Link:
     Attributes:
         state: What the peer last said, as are `head` and `committed_index`.
         asked_at: The time of the oldest unanswered probe. It is -inf after a failed dial.
+        is_needed: Whether this worker has had a use for it, other than gossip, in this tick.
+        needed_at: When either end last had one.
         receiving_at: When a part of a large packet last arrived.
         retry_at: When to probe, to learn whether an unacknowledged packet was lost.
     """
@@ -37,10 +42,10 @@ class Link:
     def __init__(self, peer: int, is_dialed: bool) -> None:
         self.peer = peer
         self.is_dialed = is_dialed
-        self.heard_at = self.sent_at = self.receiving_at = -math.inf
+        self.heard_at = self.sent_at = self.receiving_at = self.needed_at = -math.inf
         self.asked_at = self.retry_at = math.inf
         self.retry_seconds = 0.0
-        self.needs_probe = self.needs_packet = False
+        self.needs_probe = self.needs_packet = self.is_needed = False
         self._sequence = 0
         self._incarnation: int | None = None
         self._outgoing: list[tuple[Hashable, Message]] = []
@@ -67,6 +72,7 @@ class Link:
         if self._keys.get(slot) != key:
             self._keys[slot] = key
             self._outgoing.append((slot, message))
+            self.is_needed |= not message.is_gossip
 
     def receive_packet(self, packet: Packet, now: float) -> tuple[list[Message], bool]:
         """Return the messages that are not outdated, and whether an own packet was lost."""
@@ -125,6 +131,7 @@ class Link:
             self._sequence += 1
             messages = tuple(message for _, message in group)
             packets.append(Packet(incarnation, self._sequence, head, committed_index, messages))
+            packets[-1].is_incidental = not self.is_needed
             if group:
                 keys = [(slot, self._keys.get(slot)) for slot, _ in group]
                 self._unacknowledged[self._sequence] = keys
@@ -159,7 +166,7 @@ class LinkTable:
 
     Attributes:
         timeout_seconds: The silence after which a link counts as broken.
-        live_links: Those on which a packet has arrived within the timeout.
+        live_links: Those that were needed, and on which a packet has arrived, within the timeout.
         due_links: Those for which the roles must repeat their offers.
         create_key: Returns a key that no offer has had.
     """
@@ -196,22 +203,32 @@ class LinkTable:
             self.due_links[link] = None
 
     def request_probe(self, link: Link) -> None:
-        link.needs_probe, self.due_links[link] = True, None
+        link.needs_probe = link.is_needed = True
+        self.due_links[link] = None
+
+    def record_packet(self, link: Link, packet: Packet, now: float) -> None:
+        if link.is_needed or not packet.is_incidental:
+            link.needed_at = now
+        if now < link.needed_at + self.timeout_seconds:
+            self.live_links[link] = None
+        self.due_links[link] = None
 
     def receive_partial_packet(self, link: Link, now: float) -> None:
         """The peer's probes and answers may be queued behind that packet, so it counts as one."""
-        link.heard_at = link.receiving_at = now
+        link.heard_at = link.receiving_at = link.needed_at = now
         link.asked_at = max(link.asked_at, now)
 
     def check_links(self, kept_links: Iterable[Link], silent_since: float, now: float) -> None:
         """Expire silent links, probe those in use, and answer the sender of a large packet."""
         for link in list(self.live_links):
-            if now >= link.heard_at + self.timeout_seconds:
+            link.is_needed = False
+            if now >= min(link.heard_at, link.needed_at) + self.timeout_seconds:
                 del self.live_links[link]
             elif link.receiving_at > link.sent_at:
                 link.acknowledge_packet(0)
                 link.needs_packet, self.due_links[link] = True, None
         for link in kept_links:
+            link.is_needed = True
             if min(link.heard_at, link.sent_at) <= silent_since or link.asked_at < math.inf:
                 self.request_probe(link)
 
@@ -227,7 +244,7 @@ class LinkTable:
         if now >= self.deadline:
             for link in self.live_links:
                 if now >= link.retry_at:
-                    self.request_probe(link)
+                    link.needs_probe, self.due_links[link] = True, None
             times = (link.retry_at for link in self.live_links if link.retry_at > now)
             self.deadline = min(times, default=math.inf)
 
@@ -239,11 +256,14 @@ class LinkTable:
             for packet in link.create_packets(self._incarnation, head, committed_index):
                 packet.is_probe |= link.is_dialed and link not in self.live_links
                 link.sent_at = now
+                if link.is_needed:
+                    link.needed_at = now
                 if packet.is_probe:
                     link.asked_at = min(link.asked_at, now)
                 if packet.messages:
-                    link.retry_seconds = retry_seconds
-                    link.retry_at = min(link.retry_at, now + retry_seconds)
+                    is_used = link.is_needed or link.state.is_pulling
+                    link.retry_seconds = retry_seconds if is_used else self.timeout_seconds / 2
+                    link.retry_at = min(link.retry_at, now + link.retry_seconds)
                 yield Send(link.peer, link.is_dialed, packet)
             if link.retry_at <= now:
                 link.retry_seconds = min(2 * link.retry_seconds, self.timeout_seconds / 2)

@@ -50,6 +50,13 @@ class _Message(Struct, frozen=True, array_like=True, omit_defaults=True):
     def vector_bytes(self) -> int:
         return 0
 
+    @property
+    def is_gossip(self) -> bool:
+        """Whether every neighbor gets it, whatever its role."""
+        if isinstance(self, PeerState):
+            return not self.is_pulling
+        return isinstance(self, Amendments | TermCertificate | ViewChanges | Notices)
+
 
 class PeerState(_Message, frozen=True, tag=0):
     """What a worker tells a neighbor whenever it changes, which is rare within a term.
@@ -217,6 +224,7 @@ class Packet(Struct, array_like=True, omit_defaults=True):
         is_probe: Asks for an answer at once.
         is_overtaking: Set by the driver if an earlier, large packet is still being sent.
         is_ordered: Whether the answered probe had overtaken no packet.
+        is_incidental: Whether the sender has no use for the link, and only gossips or answers.
     """
 
     incarnation: Count
@@ -229,6 +237,7 @@ class Packet(Struct, array_like=True, omit_defaults=True):
     is_ordered: bool = False
     is_probe: bool = False
     is_overtaking: bool = False
+    is_incidental: bool = False
 
 
 decode_packet = create_checked_decoder(msgspec.msgpack.Decoder(Packet))
