@@ -62,7 +62,8 @@ class Committer:
         self._needs_segment |= "base" in changes
 
     def write_entry(self, item: LogItem, round_input: RoundInput | None) -> None:
-        self._items.append(item)
+        """It replaces the unwritten entries from its index on, as it does in the log."""
+        self._items = [*(other for other in self._items if other.id.index < item.id.index), item]
         self._round_input = round_input or self._round_input
         # A large entry is written while the gradient is computed.
         self._is_requested |= item.byte_count >= MIN_CHUNK_BYTES
