@@ -51,6 +51,8 @@ def test_each_retained_field_has_a_maximum_length():
     info = inspect.type_info(tuple[Push, PeerState])
     assert set(iterate_unbounded_fields(info, "")) == {
         "share",
+        "gaps",
+        "tables",
         "energies",
         "min_energies",
         "usage",

@@ -27,9 +27,9 @@ def create_trial(*faults, worker_count=5, rounds=40):
     return Trial(FuzzCase(create_weight_test(settings, create_topology([worker_count])), faults))
 
 
-def assert_nothing_lost(trial):
+def assert_nothing_lost(trial, exempt_rules=("recovery",)):
     report = check_trial(trial)
-    assert report.passed and {rule for rule, _ in report.exemptions} <= {"recovery"}, str(report)
+    assert report.passed and dict(report.exemptions).keys() <= set(exempt_rules), str(report)
     assert_equal_weights(trial.simulator)
     return report
 
@@ -63,7 +63,9 @@ def test_one_intact_disk_retains_the_rounds_when_all_restart(damaged, fault_type
         TriggeredFault(Kill(), "round", "all", progress, seconds=0.1),
         TriggeredFault(fault_type(workers=damaged), "round", None, progress, seconds=0.1),
     )
-    assert assert_nothing_lost(trial).counts["faults"] == 2
+    # A quorum that has forgotten a term can start it again, and replace its uncommitted entry.
+    exempt_rules = ["recovery", "entry_identity"] if len(damaged) > 1 else ["recovery"]
+    assert assert_nothing_lost(trial, exempt_rules).counts["faults"] == 2
 
 
 @pytest.mark.parametrize("trigger", ["round", "final"])
@@ -87,6 +89,7 @@ def test_a_power_loss_names_only_the_disk_that_ignores_syncs(monkeypatch):
     run_to_position(simulator, 10)
     with monkeypatch.context() as patch:
         patch.setattr(simulator.workers[2].disk, "sync", lambda _: None)
+        patch.setattr(simulator.workers[2].disk, "_apply_partially", lambda *_: None)
         run_to_position(simulator, 20)
         simulator.inject_fault(fault := PowerLoss(workers=(1, 2, 3)))
     simulator.remove_fault(fault)

@@ -16,6 +16,7 @@ from tests.verification.stored_cases import check_stored_case, list_case_names
 FAILURE_REASONS = {
     "1203430": "the ledger does not model a late change of members",
     "1400008": "the ledger overestimates the weight of a worker that was added late",
+    "recovery-1200090": "short repairs use up the rounds for repairs",
     "recovery-1201317": "short repairs use up the rounds for repairs",
 }
 

@@ -6,10 +6,13 @@ from functools import partial
 
 import numpy as np
 import pytest
+from msgspec import msgpack
 from msgspec.structs import replace
 
 from gradmesh.kernels import sketches
 from gradmesh.kernels.shares import FIXED_POINT_SCALE, decode_share, encode_share
+from gradmesh.protocol import TrackingConfig
+from gradmesh.protocol.reduce.blocks import decode_rows, sketch_vector
 from gradmesh.protocol.wire import entries, messages, pushes, records, signatures, vectors
 from gradmesh.simulation.faults import DiskLoss
 from gradmesh.verification.fuzz.checks import check_trial
@@ -18,11 +21,13 @@ from gradmesh.verification.history import FileRecorder, History, check_history, 
 from gradmesh.verification.history.events import CheckpointSynced, EntrySent, PushSent, Sync, Write
 from gradmesh.verification.history.fingerprints import (
     Fingerprint,
+    decode_tables,
     decode_values,
     fingerprint_vector,
 )
 from tests.kernels.reference import compute_checksum
 from tests.protocol.cluster import run_simulator
+from tests.protocol.test_table_rows import create_layout, create_vector
 from tests.verification.test_disk_faults import create_trial
 
 DISK_LOSS = {"kind": "disk_loss", "workers": [1], "start": 0.5}
@@ -71,6 +76,17 @@ def test_decoder_and_checksum_agree_with_the_kernels(bits):
     values, vector = decode_share(share, 320) << 2, formats.Vector(share, shift=2)
     assert fingerprint_vector(vector).checksum == compute_checksum(values)
     assert np.array_equal(decode_values(vector, 320) * FIXED_POINT_SCALE, values)
+
+
+@pytest.mark.parametrize("width", [1, 16, 67, 192])
+@pytest.mark.parametrize("bits", [4, 16, 64])
+def test_tables_agree_with_the_protocol(width, bits):
+    layout = create_layout(width)
+    original = create_vector(layout, width, TrackingConfig(share_bits=bits), scale=1e7)
+    vector = msgpack.decode(msgpack.encode(original), type=formats.Vector)
+    expected = sketch_vector(original, layout.parameter_count).checksum
+    assert vector.shift and fingerprint_vector(vector).checksum == expected
+    np.testing.assert_equal(decode_tables(vector), decode_rows(original, 1, float))
 
 
 def test_files_give_the_same_report_as_memory(tmp_path):

@@ -8,13 +8,13 @@ from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field
 from itertools import pairwise
 
-from gradmesh.arrays import Buffer
+from gradmesh.arrays import Buffer, FloatVector
 from gradmesh.chunks import Payload
-from gradmesh.protocol import Learner, LearnerState, Step, decode_checkpoint
+from gradmesh.protocol import Learner, LearnerState, Step, TableRows, decode_checkpoint
 from gradmesh.simulation.simulator import Simulator
 from gradmesh.verification.history import HistoryReport
 from gradmesh.verification.history.events import Event
-from gradmesh.verification.history.fingerprints import decode_values
+from gradmesh.verification.history.fingerprints import decode_tables, decode_values
 from gradmesh.verification.history.formats import EntryId, Header, Vector, decode_record
 from gradmesh.verification.history.recorder import Recorder
 
@@ -40,8 +40,8 @@ class LogArchive:
                 learner.load_state(states[child.plan.restored_index])
             elif child.plan.round > header.plan.round:
                 assert vector and header.round_sum
-                mean = decode_values(vector, len(model)) * (1 / header.round_sum.weight)
-                learner.apply_step(Step(mean.astype(model.dtype), child.plan.position - 1, 0))
+                weight, position = header.round_sum.weight, child.plan.position - 1
+                learner.apply_step(_decode_step(vector, weight, position, model))
             states.append(learner.save_state())
             yield child.parent, _encode_state(states[-1])
 
@@ -89,6 +89,16 @@ def check_replicas(
                 f"workers {indexes} saved other bits at entry {entry_id[1]} than the log gives"
             )
             report.add_finding("replay", message)
+
+
+def _decode_step(vector: Vector, weight: float, position: int, model: FloatVector) -> Step:
+    size = len(model) - sum(rows.row_count * rows.width for rows in vector.tables)
+    tables = [
+        TableRows(indexes, (values * (1 / weight)).astype(model.dtype))
+        for indexes, values in decode_tables(vector)
+    ]
+    mean = decode_values(vector, size) * (1 / weight)
+    return Step(mean.astype(model.dtype), position, 0, tables=tables)
 
 
 def _encode_state(state: LearnerState) -> bytes:

@@ -226,9 +226,9 @@ class Trial:
         required = simulator.find_required_workers()
         removed = required & self._awaited_workers & membership.former_members.keys()
         can_dial, members = membership.can_dial, membership.members
-        if waived := [
-            i for i in removed if not any(can_dial(i, j) or can_dial(j, i) for j in members)
-        ]:
+        linked = {i for i in removed if any(can_dial(i, j) or can_dial(j, i) for j in members)}
+        # A worker exits once a quorum has its log, so it cannot replace that quorum's lost disks.
+        if waived := removed if self._exceeds_tolerance() else removed - linked:
             simulator.waive_workers(waived)
         for worker in simulator.workers.values():
             if worker.last_status and (worker.index in required or worker.last_status.final_digest):

@@ -8,7 +8,9 @@ encoding, so a node cannot hide a worker in that.
 
 import math
 from collections.abc import Sequence
+from functools import reduce
 from itertools import chain, pairwise, product
+from operator import or_
 from typing import NamedTuple
 
 import numpy as np
@@ -116,6 +118,9 @@ def _match_clips(pushes: Sequence[SumSummary], clips: tuple[Clip, ...]) -> list[
 def _compare_values(vector: Fingerprint, summands: list[_Summand]) -> Finding | None:
     if [(summand.vector, n) for summand, n in summands] == [(vector, CLIP_DENOMINATOR)]:
         return None
+    row_masks = (int.from_bytes(summand.vector.row_mask) for summand, _ in summands)
+    if reduce(or_, row_masks) != int.from_bytes(vector.row_mask):
+        return Finding("conservation", "has other rows in use than the totals that it lists")
     scaled = [n * np.frombuffer(summand.vector.block_sum) for summand, n in summands]
     expected = np.sum(scaled, axis=0) / CLIP_DENOMINATOR
     error = np.abs(np.frombuffer(vector.block_sum) - expected).max()

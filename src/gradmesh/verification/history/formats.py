@@ -31,9 +31,19 @@ class Total(Fields, frozen=True):
     checksum: int
 
 
+class Rows(Fields, frozen=True):
+    row_count: int
+    width: int
+    gaps: memoryview
+    share: memoryview
+
+
 class Vector(Fields, frozen=True):
     share: memoryview
     shift: int = 0
+    usage: Raw = Raw()
+    calibration: Raw = Raw()
+    tables: tuple[Rows, ...] = ()
 
 
 class Contribution(Fields, frozen=True):
