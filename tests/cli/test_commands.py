@@ -27,7 +27,8 @@ def test_generate_train_and_use_the_model(workspace):
 
     holdout = "d [x]/holdout.parquet"
     metrics = workspace.run_json("evaluate", "run/model.safetensors", holdout)
-    assert metrics == report["metrics"] | {"calibration": metrics["calibration"], "groups": {}}
+    additions = {"calibration": metrics["calibration"], "groups": {}, "ranges": {}}
+    assert metrics == report["metrics"] | additions
     assert metrics["roc_auc"] > 0.7
     workspace.run("export", "run", "--output", "model.safetensors")
     workspace.run("predict", "model.safetensors", holdout, "--output", "scores.parquet")

@@ -15,7 +15,9 @@ def test_a_worker_without_a_quorum_exits_with_the_diverged_ones(workspace):
 
 
 def test_the_others_exit_or_finish_after_a_divergence_in_the_first_round(workspace):
-    provision_weight_job(workspace, 3, rounds=20)
+    provision_weight_job(
+        workspace, 3, 20, "[network]\nstart_timeout_seconds = 10\nlinger_seconds = 5\n"
+    )
     workspace.write_file("diverge-0", "")
     workers = [start_worker(workspace, index) for index in range(3)]
     assert "non-finite" in workspace.finish(workers[0], exit_code=4)
