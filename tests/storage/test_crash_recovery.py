@@ -207,3 +207,15 @@ def test_backup_is_independent_of_the_erased_disk():
     disk.erase()
     assert list_records(DiskStore(disk)) == []
     assert list_records(DiskStore(backup)) == [b"first"]
+
+
+def test_large_checkpoint_is_synced_in_pieces(monkeypatch):
+    monkeypatch.setattr("gradmesh.storage.store._MAX_SYNCED_BYTES", 1000)
+    disk, synced_sizes = SimulatedDisk(random.Random(0)), []
+    monkeypatch.setattr(disk, "sync", lambda name: synced_sizes.append(disk.get_size(name)))
+    parts = [random.Random(size).randbytes(size) for size in (600, 0, 2400, 1)]
+
+    (store := DiskStore(disk)).write_checkpoint(b"digest", parts)
+
+    assert synced_sizes == [1000, 2000, 3000, 3001]
+    assert store.read_checkpoint(b"digest", 0, 2**40) == b"".join(parts)

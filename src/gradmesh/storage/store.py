@@ -1,6 +1,6 @@
 """The protocol's `Store` on a `Disk`: a commit log of segments, and checkpoint files.
 
-A file gets its name only after its first sync, so a file that is empty or has no header is damaged.
+A file gets its name only after its sync, so a file that is empty or has no header is damaged.
 """
 
 import re
@@ -26,6 +26,8 @@ from gradmesh.storage.segments import (
 CHECKPOINT_NAME_PATTERN = re.compile(r"checkpoint-((?:[0-9a-f]{2})+)")
 _PARTIAL_SUFFIX = ".gradmesh-partial"
 _CORRUPT_SUFFIX = ".corrupt"
+# A commit's sync waits for the sync of any other file: see journal/checkpoint-interval.md.
+_MAX_SYNCED_BYTES = 2**23
 
 
 class PoisonedLogError(GradmeshError):
@@ -162,8 +164,11 @@ class DiskStore(ReadOnlyStore):
 
     def _create_file(self, name: str, parts: Sequence[Buffer]) -> None:
         partial_name = name + _PARTIAL_SUFFIX
-        self._disk.write(partial_name, 0, *parts)
-        self._disk.sync(partial_name)
+        offset = 0
+        for piece in _split_parts(parts):
+            self._disk.write(partial_name, offset, *piece)
+            self._disk.sync(partial_name)
+            offset += sum(map(len, piece))
         self._disk.rename(partial_name, name)
 
     def _remove_unusable_files(self) -> None:
@@ -189,3 +194,16 @@ class DiskStore(ReadOnlyStore):
         segment.synced_offset = segment.end_offset
         self._disk.write(name, 0, segment.encode_header())
         self._disk.sync(name)
+
+
+def _split_parts(parts: Sequence[Buffer]) -> Iterator[list[memoryview]]:
+    """Yield consecutive pieces of up to `_MAX_SYNCED_BYTES`, and at least one."""
+    piece: list[memoryview] = []
+    free_bytes = _MAX_SYNCED_BYTES
+    for view in map(memoryview, parts):
+        while len(view) > free_bytes:
+            yield [*piece, view[:free_bytes]]
+            piece, view, free_bytes = [], view[free_bytes:], _MAX_SYNCED_BYTES
+        piece.append(view)
+        free_bytes -= len(view)
+    yield piece
