@@ -200,7 +200,7 @@ def _split_parts(parts: Sequence[Buffer]) -> Iterator[list[memoryview]]:
     """Yield consecutive pieces of up to `_MAX_SYNCED_BYTES`, and at least one."""
     piece: list[memoryview] = []
     free_bytes = _MAX_SYNCED_BYTES
-    for view in map(memoryview, parts):
+    for view in (memoryview(part) for part in parts):
         while len(view) > free_bytes:
             yield [*piece, view[:free_bytes]]
             piece, view, free_bytes = [], view[free_bytes:], _MAX_SYNCED_BYTES
