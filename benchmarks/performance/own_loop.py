@@ -1,15 +1,17 @@
 """The time of a round of a PyTorch loop on this machine, with `MeshOptimizer` or with DDP.
 
-python -m benchmarks.performance.own_loop {small,sparse} {mesh,ddp} [--workers 3] [--rounds 200]
+python -m benchmarks.performance.own_loop {small,sparse,large} {mesh,ddp} [--workers 4]
 """
 
 import argparse
 import multiprocessing
+import resource
 import socket
-import statistics
 import tempfile
 import time
+from itertools import pairwise
 from pathlib import Path
+from typing import NamedTuple
 
 import numpy as np
 import torch
@@ -19,14 +21,29 @@ from torch.utils.data import DataLoader
 from gradmesh.provisioning.provision import provision_job
 from gradmesh.pytorch import MeshOptimizer
 
-BATCH_SIZE, KEY_COUNT, WIDTH = 256, 4, 16
-TABLE_ROW_COUNTS = {"small": 100, "sparse": 160_000}
+WIDTH = 16
+
+
+class Size(NamedTuple):
+    row_count: int
+    batch_size: int = 256
+    key_count: int = 4
+    hidden_sizes: tuple[int, ...] = (64,)
+
+
+SIZES = {
+    "small": Size(100),
+    "sparse": Size(160_000),
+    "large": Size(2_400_000, 4096, 10, (1024, 1024, 256)),
+}
 
 
 def create_program(name):
     torch.manual_seed(0)
-    table = nn.Embedding(TABLE_ROW_COUNTS[name], WIDTH, sparse=name == "sparse")
-    head = nn.Sequential(nn.Linear(KEY_COUNT * WIDTH, 64), nn.ReLU(), nn.Linear(64, 1))
+    size = SIZES[name]
+    table = nn.Embedding(size.row_count, WIDTH, sparse=name != "small")
+    widths = pairwise([size.key_count * WIDTH, *size.hidden_sizes, 1])
+    head = nn.Sequential(*(item for pair in widths for item in (nn.Linear(*pair), nn.ReLU())))[:-1]
     table_optimizer = (torch.optim.SparseAdam if table.sparse else torch.optim.Adam)([table.weight])
     module = nn.Sequential(table, nn.Flatten(), head)
     return module, [table_optimizer, torch.optim.Adam(head.parameters())]
@@ -36,8 +53,8 @@ def run_worker(arguments, directory, index):
     torch.set_num_threads(1)
     module, optimizers = create_program(arguments.model)
     torch.manual_seed(index)
-    shape = arguments.rounds, BATCH_SIZE, KEY_COUNT
-    batches = DataLoader(torch.randint(TABLE_ROW_COUNTS[arguments.model], shape), None)
+    row_count, *shape, _ = SIZES[arguments.model]
+    batches = DataLoader(torch.randint(row_count, (arguments.rounds, *shape)), None)
     if arguments.system == "ddp":
         address = f"file://{directory}/store"
         distributed.init_process_group("gloo", address, rank=index, world_size=arguments.workers)
@@ -54,15 +71,19 @@ def run_worker(arguments, directory, index):
         for optimizer in optimizers:
             optimizer.step()
     if index == 0:
-        wall, process, thread = map(statistics.median, 1000 * np.diff(times, axis=0).T)
-        print(f"{wall:.2f} ms a round; CPU: {process:.2f} ms, of which the loop has {thread:.2f}")
+        durations = 1000 * np.diff(times, axis=0)
+        (median, *_), (mean, process, thread) = np.median(durations, 0), durations.mean(0)
+        print(
+            f"a round: median {median:.1f} ms, mean {mean:.1f} ms, with {process:.1f} ms of CPU, "
+            f"of which the loop has {thread:.1f}"
+        )
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("model", choices=TABLE_ROW_COUNTS)
+    parser.add_argument("model", choices=SIZES)
     parser.add_argument("system", choices=["mesh", "ddp"])
-    parser.add_argument("--workers", type=int, default=3)
+    parser.add_argument("--workers", type=int, default=4)
     parser.add_argument("--rounds", type=int, default=200)
     arguments = parser.parse_args()
     listeners = [socket.create_server(("127.0.0.1", 0)) for _ in range(arguments.workers)]
@@ -84,6 +105,7 @@ def main():
             process.start()
         for process in processes:
             process.join()
+    print(f"peak memory: {resource.getrusage(resource.RUSAGE_CHILDREN).ru_maxrss // 1024} MiB")
 
 
 if __name__ == "__main__":

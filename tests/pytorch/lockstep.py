@@ -12,7 +12,7 @@ from gradmesh.training.learner import create_learner
 
 def create_step(gradients, position, step_index):
     mean = np.mean([gradient.values for gradient in gradients], axis=0)
-    assert np.abs(mean).max() < 2**15
+    assert np.abs(mean).max(initial=0) < 2**15
     usage = np.bitwise_or.reduce([np.frombuffer(item.usage, np.uint8) for item in gradients])
     totals = [Total(0, 0, 1, 1.0, 0, 0.0, hyperparameters=g.hyperparameters) for g in gradients]
     hyperparameters = _merge_hyperparameters(totals)

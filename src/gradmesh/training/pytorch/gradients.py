@@ -9,7 +9,6 @@ from typing import NamedTuple
 import numpy as np
 import torch
 from torch import Tensor, nn
-from torch.optim import SGD, Adagrad, Optimizer, SparseAdam
 
 from gradmesh.arrays import FloatVector
 from gradmesh.buffers import allocate_array
@@ -174,21 +173,6 @@ def find_row_tables(module: nn.Module) -> list[str]:
         and (embedding.sparse or embedding.weight.numel() >= MIN_LARGE_SIZE)
     }
     return [name for name, parameter in module.named_parameters() if parameter in tables]
-
-
-def find_sparse_parameters(optimizers: Sequence[Optimizer]) -> dict[Tensor, bool]:
-    """Return those whose optimizer accepts a sparse gradient, and whether it needs one."""
-    return {
-        parameter: isinstance(optimizer, SparseAdam)
-        for optimizer in optimizers
-        for group in optimizer.param_groups
-        if isinstance(optimizer, SparseAdam)
-        or (
-            type(optimizer) in (SGD, Adagrad)
-            and not any(map(group.get, ("momentum", "weight_decay", "fused")))
-        )
-        for parameter in group["params"]
-    }
 
 
 def convert_gradient(parameter: Tensor, mean: Tensor, *, is_sparse: bool) -> Tensor:

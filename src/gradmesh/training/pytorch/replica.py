@@ -41,9 +41,8 @@ from gradmesh.training.pytorch.gradients import (
     UsedRows,
     clip_gradients,
     convert_gradient,
-    find_sparse_parameters,
 )
-from gradmesh.training.pytorch.optimizer_state import OptimizerState, find_wrapped_objects
+from gradmesh.training.pytorch.optimizer_state import OptimizerState
 from gradmesh.training.pytorch.parameter_checks import ParameterChecks
 from gradmesh.training.pytorch.schedule import ProgramSettings, Schedule, Settings
 from gradmesh.training.pytorch.serialization import (
@@ -52,6 +51,7 @@ from gradmesh.training.pytorch.serialization import (
     extract_numbers,
     insert_numbers,
 )
+from gradmesh.training.pytorch.sparse_support import SparseSupport
 
 FORMAT_VERSION = 2
 _DEFAULT_CONTENT: dict[str, Any] = {
@@ -115,7 +115,8 @@ class Replica:
         loop_state = {} if loop_state is None else loop_state
         self.program = ProgramSettings(flat_module.parameters, optimizers, schedulers, loop_state)
         self.schedule = Schedule(self.program, schedulers, round_count, scheduler_rounds)
-        self._all_optimizers = find_wrapped_objects(optimizers, Optimizer)
+        tables = [flat_module.parameters[index] for index in self.gradient_sum.sparse_indexes]
+        self._sparse_support = SparseSupport(optimizers, tables)
         self._optimizer_state = OptimizerState(optimizers, flat_module.parameters)
         self._buffers = SharedBuffers(flat_module)
         self._checks = ParameterChecks(flat_module)
@@ -357,15 +358,15 @@ class Replica:
         flat_module, gradients = self.flat_module, []
         means, used = self.gradient_sum.split_step(step, indexes), dict.fromkeys(indexes)
         self._buffers.renormalize_rows({flat_module.parameters[i]: means[i] for i in indexes})
-        sparse = find_sparse_parameters(self._all_optimizers)
+        sparse = self._sparse_support.find_sparse_parameters()
         for index, parameter in flat_module.parameters.items():
             parameter.grad = None
             if (mean := means.get(index)) is None:
                 continue
-            if has_rows := mean.is_sparse and index in self.gradient_sum.sparse_indexes:
+            if mean.is_sparse and index in self.gradient_sum.sparse_indexes:
                 used[index] = mean._indices()[0]
-            is_sparse = parameter in sparse and (has_rows or sparse[parameter])
-            parameter.grad = gradient = convert_gradient(parameter, mean, is_sparse=is_sparse)
+            gradient = convert_gradient(parameter, mean, is_sparse=parameter in sparse)
+            parameter.grad = gradient
             gradients.append(gradient)
         if self._max_gradient_norm is not None:
             clip_gradients(gradients, self._max_gradient_norm)

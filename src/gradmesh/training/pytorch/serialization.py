@@ -137,25 +137,30 @@ def encode_content(content: dict[str, Any]) -> list[Buffer]:
 
 def decode_content(parts: Sequence[Buffer], device: torch.device) -> dict[str, Any]:
     """The key "remainder" has the bytes that follow the content, which may be absent."""
-    if not re.match(rb'{"\w{6}', data := b"".join(parts)):
-        return {"remainder": data}
-    offset = data.index(b"\n") + 1
+    views = deque(view for part in parts if (view := memoryview(part).cast("B")))
+    if not (line := views and re.match(rb'{"\w{6}.*\n', views[0])):
+        return {"remainder": views[0] if len(views) == 1 else b"".join(views)}
+
+    def read_bytes(count: int) -> memoryview:
+        """A part ends only where a tensor does."""
+        if count and not views[0]:
+            views.popleft()
+        data, views[0] = views[0][:count], views[0][count:]
+        return data
 
     def insert_tensor(value: dict[str, Any]) -> object:
-        nonlocal offset
         match value.get(_TENSOR_KEY):
             case [type_name, shape]:
                 tensor = torch.empty(shape, dtype=getattr(torch, type_name), device="cpu")
-                source = np.frombuffer(data, np.uint8, tensor.nbytes, offset)
+                source = np.frombuffer(read_bytes(tensor.nbytes), np.uint8)
                 tensor.view(-1).view(torch.uint8).numpy()[:] = source
-                offset += tensor.nbytes
                 return tensor.to(device)
             case [indexes, values, shape]:
                 return torch.sparse_coo_tensor(indexes, values, shape, check_invariants=True)
         return value
 
-    content = json.loads(data[:offset], object_hook=insert_tensor)
-    return {**content, "remainder": memoryview(data)[offset:]}
+    content = json.loads(bytes(read_bytes(line.end())), object_hook=insert_tensor)
+    return {**content, "remainder": views[0] if len(views) == 1 else b"".join(views)}
 
 
 def extract_numbers(content: object, vector: Sequence[float]) -> Hyperparameters:
