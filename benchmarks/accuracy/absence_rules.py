@@ -63,9 +63,7 @@ class RandomJob:
         self.trainer = generator.choice([LogisticTrainer, MlpTrainer])(ModelConfig(l2=l2), encoding)
         rows = np.arange(SHARED_KEY_COUNT, encoding.bucket_count, dtype="<i4").reshape(count, -1)
         owned_rows = [row[:SKETCH_SIZE].tobytes() for row in rows]
-        self.ownership = RowOwnership(
-            self.trainer.layout, *self.trainer.table_names, l2, owned_rows
-        )
+        self.ownership = RowOwnership(*self.trainer.table_names, l2, owned_rows)
 
     def _generate_rows(self, generator, key_count):
         count, exponent = self.worker_count, generator.choice([1, 3])

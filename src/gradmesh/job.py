@@ -131,6 +131,7 @@ def check_key_effects(job: Job, document: dict[str, Any], worker_count: int) -> 
         "training.beta2": with_adam,
         "training.epsilon": with_adam,
         "training.gradient_floor": (optimizer == "soap", 'set training.optimizer = "soap"'),
+        "training.max_rotated_values": (optimizer == "soap", 'set training.optimizer = "soap"'),
         "training.warmup_fraction": (
             job.training.schedule != "constant",
             'set training.schedule = "linear"',

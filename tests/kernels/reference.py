@@ -54,9 +54,3 @@ def compute_log_loss(logits, labels):
     logits = logits.astype(np.float64)
     losses = np.logaddexp(0, logits) - logits * labels
     return losses.mean(), (np.exp(-np.logaddexp(0, -logits)) - labels) / len(labels)
-
-
-def apply_adam(model, moments, direction, decays, epsilon, rate):
-    first = moments[0] * decays[0] + (1 - decays[0]) * direction
-    second = moments[1] * decays[1] + (1 - decays[1]) * direction**2
-    return model - first / (np.sqrt(second) + epsilon) * rate, first, second

@@ -3,7 +3,7 @@ import itertools
 import numpy as np
 import pytest
 
-from gradmesh.kernels.matrices import decompose_symmetric, multiply_matrices, sum_squares
+from gradmesh.kernels.matrices import multiply_matrices, sum_squares
 
 
 @pytest.mark.parametrize("orders", ["CC", "CF", "FC", "FF"])
@@ -23,25 +23,6 @@ def test_product_accepts_strided_views_and_refuses_other_shapes():
     assert (multiply_matrices(matrix, matrix.T, matrix) == matrix @ matrix.T @ matrix).all()
     with pytest.raises(ValueError, match=r"\(3, 4\) and \(3, 4\)"):
         multiply_matrices(matrix, matrix)
-
-
-@pytest.mark.parametrize("size", [1, 2, 3, 17, 128])
-def test_eigenvectors_are_orthonormal_and_restore_the_matrix(size):
-    generator = np.random.default_rng(size)
-    dense = generator.normal(size=(size, size))
-    sparse, graded = dense * (generator.random(size) < 0.5), dense * np.geomspace(1, 1e-20, size)
-    factors = dense, dense[:1], sparse, graded, np.eye(size), np.ones_like(dense), 0 * dense
-    for factor, scale in itertools.product(factors, (1e-30, -1, 1e30)):
-        matrix = (scale * (factor.T @ factor)).astype(np.float32)
-        values, vectors = decompose_symmetric(matrix)
-        tolerance = 1e-12 * float(np.abs(matrix).max())
-        np.testing.assert_allclose(vectors @ vectors.T, np.eye(size), 0, 1e-12)
-        np.testing.assert_allclose(vectors.T * values @ vectors, matrix, 0, tolerance)
-
-
-@pytest.mark.parametrize("value", [np.nan, np.inf])
-def test_decomposition_of_a_non_finite_matrix_terminates(value):
-    assert not np.isfinite(decompose_symmetric(np.full((5, 5), value))[0]).any()
 
 
 @pytest.mark.parametrize("dtype", [np.float32, np.float64])

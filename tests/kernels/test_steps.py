@@ -68,21 +68,6 @@ def test_non_finite_logit_gives_a_non_finite_loss(value):
     assert not np.isfinite(steps.compute_log_loss(np.array([0, value]), np.zeros(2))[0])
 
 
-@parametrize_dtypes
-@parametrize_widths
-def test_adam_step_is_bit_identical(dtype, width):
-    model, direction, first, second = create_values((4, width), dtype)
-    np.abs(second, out=second)
-    arguments = (model, (first, second), direction, (0.8, 0.95), 1e-3, 0.1)
-    expected = reference.apply_adam(*arguments)
-    steps.apply_adam(*arguments)
-    assert_array_equal([model, first, second], expected)
-    expected_mean = first * 0.8 + (1 - 0.8) * direction
-    expected_model = model - expected_mean * 0.1
-    steps.apply_momentum(model, first, direction, 0.8, 0.1)
-    assert_array_equal([model, first], [expected_model, expected_mean])
-
-
 @pytest.mark.parametrize("numeric_count", [0, 2, 5])
 @pytest.mark.parametrize("order", [None, np.arange(50) * 7 % 40, np.arange(0)])
 def test_rows_are_split_exactly(numeric_count, order):
@@ -112,7 +97,6 @@ def test_index_out_of_range_is_refused(index):
         lambda vector, other: steps.apply_relu(vector, other),
         lambda vector, other: steps.backpropagate_relu(vector, other, vector),
         lambda vector, other: steps.add_to_table(vector, np.zeros((1, 2)), other),
-        lambda vector, other: steps.apply_momentum(vector, other, vector, 0.5, 1.0),
     ],
 )
 def test_mismatched_size_or_dtype_is_refused(call_kernel, other):

@@ -2,9 +2,9 @@ import numpy as np
 import pytest
 
 from gradmesh.errors import DivergenceError
+from gradmesh.kernels.update_rules import StepSettings
 from gradmesh.optimizers import Optimizer
-from gradmesh.optimizers.moments import StepSettings
-from gradmesh.optimizers.soap import CompactSoap
+from gradmesh.optimizers.soap import Soap
 from gradmesh.protocol import LearnerState, Step
 from gradmesh.training.layout import ParameterLayout, TensorSpec
 from tests.optimizers.steps import create_config, draw_gradient, encode_state, run_steps
@@ -120,9 +120,9 @@ def test_only_the_default_rate_is_scaled_by_the_width(settings, expected):
     config = create_config(rounds=900, schedule="constant", **settings)
     layout.split_vector(model)["unit_table"][:] = 1
     optimizer = Optimizer(layout, config, model, ["unit_table", "zero_table"])
-    *steps, _ = layout.split_vector(
-        optimizer.compute_update(Step(np.ones_like(model), 0, 0))
-    ).values()
+    initial = model.copy()
+    optimizer.apply_step(Step(np.ones_like(model), 0, 0))
+    *steps, _ = layout.split_vector(initial - model).values()
     np.testing.assert_allclose([step.mean() for step in steps], expected, rtol=1e-4)
 
 
@@ -146,9 +146,20 @@ def test_logistic_regression_with_60_key_columns_converges(rounds):
 @pytest.mark.parametrize("shape", [(128, 4), (4, 128)])
 def test_one_sided_rotation_minimizes_a_quadratic(shape):
     expected = np.random.default_rng(0).standard_normal(shape, np.float32)
-    rule, model = CompactSoap(shape), np.zeros_like(expected)
+    rule, model = Soap(shape, max_aspect_ratio=5), np.zeros_like(expected)
+    rule.initialize_state(state := np.zeros(rule.state_size, np.float32))
     for count in range(1, 200):
-        settings = StepSettings(count, count, 0.3 * (1 - count / 200), 0.0, 0.9, 1e-7, (0, 0))
-        model -= rule.compute_step(model - expected, settings)
-    assert sum(array.size for array in rule.arrays) < 3 * model.size
+        settings = StepSettings(0.3 * (1 - count / 200), 0.0, 0.9, 1e-7)
+        rule.compute_step(values := model - expected, state, settings)
+        model -= values
+    assert rule.state_size < 3 * model.size
     np.testing.assert_allclose(model, expected, atol=0.01)
+
+
+def test_matrices_beyond_the_limit_have_only_adams_state():
+    layout = ParameterLayout([TensorSpec("large", (30, 30)), TensorSpec("small", (10, 10))])
+    optimizer = create_optimizer(create_config(rounds=200, max_rotated_values=999), layout)
+    expected = np.random.default_rng(0).standard_normal(1000, np.float32) / 10
+    model = run_steps(optimizer, range(200), lambda model, _: model - expected)[-1]
+    np.testing.assert_allclose(model, expected, atol=1e-3)
+    assert len(optimizer.encode_state()[1]) == 4 * (2 * 900 + 6 * 100)

@@ -1,6 +1,7 @@
 """Workers on different processors must compute the same steps and states."""
 
 import hashlib
+import itertools
 import os
 import subprocess
 import sys
@@ -11,16 +12,19 @@ import pytest
 from numpy._core._multiarray_umath import __cpu_dispatch__, __cpu_features__
 
 from gradmesh.optimizers import Optimizer
+from gradmesh.optimizers.vector_layout import convert_layout
 from gradmesh.protocol import Step
 from gradmesh.training.layout import ParameterLayout, TensorSpec
 from tests.optimizers.steps import create_config, encode_state
 
 # Workers with another digest cannot share a job with these. Change it only with a step rule.
-EXPECTED_DIGEST = "c645b8e6f522ebd33957316f83bd1b71"
-SHAPES = [(), (5,), (131, 70), (1, 7), (4, 2, 3), (128, 33), (5000, 3), (9001,)]
-LAYOUT = ParameterLayout(TensorSpec(f"tensor{index}", shape) for index, shape in enumerate(SHAPES))
+EXPECTED_DIGEST = "1fe7e047adea479f038398f5c85f1693"
+SHAPES = [(), (5,), (131, 70), (1, 7), (4, 2, 3), (128, 33), (5000, 19), (9001,)]
+TENSORS = [TensorSpec(f"tensor{index}", shape) for index, shape in enumerate(SHAPES)]
+LAYOUT = ParameterLayout(TENSORS)
 SETTINGS = [
     {},
+    {"early_stopping": True, "max_rotated_values": 5000},
     {"rounds": 20},
     {"rounds": 3000, "gradient_floor": 3e-3},
     {"rounds": 20, "optimizer": "adamw", "schedule": "cosine", "weight_decay": 0.1},
@@ -40,13 +44,15 @@ print(compute_digest())
 def compute_digest():
     digest, generator, size = hashlib.sha256(), np.random.PCG64(0), LAYOUT.parameter_count
     scales = (generator.random_raw(size) % 4).astype(np.float32) / 3e5
-    for settings in SETTINGS:
-        model = scales * 1e5
-        optimizer = Optimizer(LAYOUT, create_config(**settings), model, ["tensor6", "tensor7"])
+    for settings, sparse_names in itertools.product(SETTINGS, ([], ["tensor6"])):
+        model, layout = scales * 1e5, ParameterLayout(TENSORS, sparse_names)
+        config, table_names = create_config(**settings), ["tensor6", "tensor7"]
+        optimizer = Optimizer(layout, config, model, table_names, l2=1e-4)
         for position in range(20):
             noise = (generator.random_raw(size) % 2001).astype(np.float32) - 1000
-            optimizer.apply_step(Step(scales * (noise + model), position, 0))
-            digest.update(encode_state(optimizer))
+            dense, tables = convert_layout(layout).split_values(scales * (noise + model))
+            optimizer.apply_step(Step(dense, position, 0, tables=tables))
+        digest.update(encode_state(optimizer))
     return digest.hexdigest()[:32]
 
 
@@ -76,5 +82,7 @@ def test_last_bits_of_the_initial_model_do_not_change_the_step():
     for value in (0.75 - 1e-7, 0.75 + 1e-7):
         model = np.full(LAYOUT.parameter_count, value, np.float32)
         optimizer = Optimizer(LAYOUT, create_config(), model, ["tensor6"])
-        results.add(optimizer.compute_update(Step(np.ones_like(model), 0, 0)).tobytes())
+        model[:] = 0
+        optimizer.apply_step(Step(np.ones_like(model), 0, 0))
+        results.add(model.tobytes())
     assert len(results) == 1

@@ -168,11 +168,11 @@ def test_a_short_absence_before_an_unknown_drop_of_the_rate_is_repaired(monkeypa
     def get_rate(learner, position):
         return 0.05 if position < 155 else 5e-4
 
-    def compute_update(learner, step):
-        return step.gradient * get_rate(learner, step.position)
+    def apply_step(learner, step):
+        learner.get_parameters()[:] -= step.gradient * get_rate(learner, step.position)
 
     monkeypatch.setattr(QuadraticLearner, "get_rate", get_rate)
-    monkeypatch.setattr(QuadraticLearner, "compute_update", compute_update)
+    monkeypatch.setattr(QuadraticLearner, "apply_step", apply_step)
     simulator = run_with_unknown_rates("flat", 1500, [*departures, create_kill(1, 0.1, 0.102)])
     np.testing.assert_allclose(get_model(simulator)[:5], get_model(simulator).max(), rtol=0.02)
 

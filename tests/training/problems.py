@@ -9,13 +9,13 @@ from gradmesh.training.layout import ParameterLayout, TensorSpec
 KEY_COUNT = 6
 
 
-def create_encoding(numeric_count=3, categorical_count=2):
+def create_encoding(numeric_count=3, categorical_count=2, key_count=KEY_COUNT):
     return FeatureEncoding(
         label="label",
         positive_rate=0.2,
         numeric_features=tuple(NumericFeature(name=f"x{i}") for i in range(numeric_count)),
         categorical_features=tuple(
-            CategoricalFeature(name=f"key{i}", bucket_count=KEY_COUNT)
+            CategoricalFeature(name=f"key{i}", bucket_count=key_count)
             for i in range(categorical_count)
         ),
     )

@@ -1,12 +1,19 @@
+from types import SimpleNamespace
+
 import numpy as np
 import pytest
 from sklearn.metrics import log_loss
 
+from gradmesh.data.batch import Batch
 from gradmesh.errors import InputError
+from gradmesh.optimizers.tables import MIN_SPARSE_ROW_COUNT
+from gradmesh.optimizers.vector_layout import convert_layout
+from gradmesh.protocol import GradientTask, Step
 from gradmesh.training.central import train_centrally
 from gradmesh.training.config import ModelConfig, TrainingConfig
 from gradmesh.training.factory import create_trainer
 from gradmesh.training.layout import ParameterLayout, TensorSpec
+from gradmesh.training.learner import create_learner
 from tests.training.problems import FullBatchSource, create_batch, create_encoding
 
 L2 = 0.01
@@ -104,3 +111,26 @@ def test_layout_refuses_duplicate_names():
 def test_invalid_factory_is_refused_by_name(factory):
     with pytest.raises(InputError, match=f"model.factory = '{factory}'"):
         create_trainer(ModelConfig(factory=factory), create_encoding())
+
+
+@pytest.mark.parametrize("kind", ["logistic", "mlp", "module"])
+def test_a_large_table_has_the_rows_of_the_dense_gradient_without_its_penalty(kind):
+    encoding, config = create_encoding(2, 3, MIN_SPARSE_ROW_COUNT), ModelConfig(kind="mlp", l2=0.1)
+    if kind == "module":
+        pytest.importorskip("torch")
+        config = ModelConfig(factory="benchmarks.accuracy.plain_network:PlainNetwork", l2=0.1)
+    trainer = create_trainer(ModelConfig(l2=0.1) if kind == "logistic" else config, encoding)
+    generator, layout = np.random.default_rng(0), convert_layout(trainer.layout)
+    keys = generator.integers(40, size=(2, 30, 3), dtype=np.int32) * 1000
+    numeric, labels = generator.normal(size=(30, 2)), np.arange(30) % 2
+    batches = [Batch(np.float32(numeric), item, np.float32(labels)) for item in keys]
+    source = SimpleNamespace(read_batch=batches.__getitem__)
+    model = generator.standard_normal(layout.parameter_count, np.float32) / 10
+    training = TrainingConfig(optimizer="sgd", schedule="constant")
+    learner = create_learner(trainer, source, 1.0, training, initial_parameters=model)
+    gradient = learner.compute_gradient(GradientTask(0, 2, 0))
+    [rows] = gradient.tables
+    np.testing.assert_array_equal(rows.indexes, np.unique(keys))
+    learner.apply_step(Step(gradient.values, 0, 0, gradient.usage, tables=[rows]))
+    expected = np.mean([trainer.compute_gradient(model, batch)[1] for batch in batches], axis=0)
+    np.testing.assert_allclose(model - learner.get_parameters(), expected, atol=1e-6)

@@ -65,8 +65,9 @@ def compute_rare_gradient_steps(shape, value, round_count):
     optimizer = Optimizer(layout, config, model, ["tensor"] if shape == (1, 1) else [])
     for position in range(round_count):
         residual = 1 / 500 - (position % 500 == 250)
-        step = Step(model + value * residual / 1024, position, 0)
-        steps.append(optimizer.compute_update(step).sum())
+        optimizer.apply_step(Step(model + value * residual / 1024, position, 0))
+        steps.append(-model.sum())
+        model[:] = 0
     return np.array(steps)
 
 

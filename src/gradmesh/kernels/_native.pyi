@@ -36,17 +36,27 @@ def backpropagate_relu(deltas: FloatVector, sums: FloatVector, outputs: FloatVec
 def compute_residuals(
     residuals: FloatVector, logits: FloatVector, labels: FloatVector, /
 ) -> float: ...
-def apply_moments(
-    model: FloatVector,
-    first: FloatVector,
-    second: FloatVector | None,
-    direction: FloatVector,
-    momentum: float,
-    beta2: float,
-    epsilon: float,
-    rate: float,
+def apply_rule(
+    values: FloatVector, state: FloatVector, settings: FloatVector, rule: int, /
+) -> None: ...
+def step_tiles(
+    values: FloatVector,
+    state: FloatVector,
+    settings: FloatVector,
+    tiles: FixedVector,
+    stride: int,
     /,
 ) -> None: ...
+def step_rows(
+    table: FloatVector,
+    weighted_steps: FloatVector | None,
+    state: FloatVector,
+    gradients: FloatVector | None,
+    indexes: FixedVector,
+    /,
+    *settings: float,
+) -> None: ...
+def subtract_values(values: FloatVector, steps: FloatVector, /) -> None: ...
 def split_rows(
     numeric: FloatVector,
     keys: NDArray[np.int32],
@@ -64,7 +74,6 @@ def multiply_matrices(
     is_right_transposed: bool,
     /,
 ) -> None: ...
-def decompose_symmetric(workspace: FloatVector, size: int, /) -> None: ...
 def sum_squares(values: FloatVector, /) -> float: ...
 def decode_floats(
     output: FloatVector,

@@ -19,15 +19,6 @@ def multiply_matrices(left: FloatVector, *factors: FloatVector) -> FloatVector:
     return left
 
 
-def decompose_symmetric(matrix: FloatVector) -> tuple[FloatVector, FloatVector]:
-    """Return the unsorted eigenvalues, and their orthonormal eigenvectors as rows, in float64."""
-    size = len(matrix)
-    workspace = np.zeros((2 * size + 3, size))
-    workspace[:size] = matrix
-    _native.decompose_symmetric(workspace, size)
-    return workspace[size], workspace[:size]
-
-
 def sum_squares(values: FloatVector) -> float:
     return _native.sum_squares(np.ascontiguousarray(values))
 

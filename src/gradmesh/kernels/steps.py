@@ -1,4 +1,4 @@
-"""The element-wise parts of gradients and steps. journal/local-steps.md has their gains.
+"""The element-wise parts of gradients. journal/local-steps.md has their gains.
 
 The float arrays of one call must be contiguous and have one dtype, unless stated otherwise.
 """
@@ -45,25 +45,6 @@ def compute_log_loss(logits: FloatVector, labels: FloatVector) -> tuple[float, F
     logits, labels = np.ascontiguousarray(logits), np.ascontiguousarray(labels, logits.dtype)
     residuals = np.exp(-np.abs(logits))
     return _native.compute_residuals(residuals, logits, labels) / len(labels), residuals
-
-
-def apply_momentum(
-    model: FloatVector, mean: FloatVector, direction: FloatVector, momentum: float, rate: float
-) -> None:
-    """Update the moving average `mean` of `direction`, and subtract `rate` times it."""
-    _native.apply_moments(model, mean, None, direction, momentum, 0, 0, rate)
-
-
-def apply_adam(
-    model: FloatVector,
-    moments: tuple[FloatVector, FloatVector],
-    direction: FloatVector,
-    decays: tuple[float, float],
-    epsilon: float,
-    rate: float,
-) -> None:
-    """Update both `moments`, and subtract `rate * first / (sqrt(second) + epsilon)`."""
-    _native.apply_moments(model, *moments, direction, *decays, epsilon, rate)
 
 
 def split_rows(

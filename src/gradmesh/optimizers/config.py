@@ -33,6 +33,8 @@ class TrainingConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
         epsilon: Added to the root of Adam's second moment.
         gradient_floor: The largest floor of the divisor of "soap", for a linear model's
             inputs. A worker replaces None with a default for the rows in a round.
+        max_rotated_values: "soap" applies SOAP to the smallest matrices up to this many values, and
+            the far cheaper Adam to the others. None, in older manifests, is no limit.
         weight_decay: The decoupled decay of "adamw". It is not part of the objective.
         seed: Selects the initial model, the minibatch order and the routing.
         early_stopping: Whether the validation loss ends the job, with `rounds` as the limit. It
@@ -55,6 +57,7 @@ class TrainingConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
     beta2: _Fraction = 0.99
     epsilon: _PositiveFloat = 1e-7
     gradient_floor: NonNegativeFloat | None = None
+    max_rotated_values: Annotated[int, Meta(ge=0)] | None = None
     weight_decay: NonNegativeFloat = 0.01
     seed: Annotated[int, Meta(ge=0)] = 0
     width_scaling: bool = False

@@ -1,60 +1,60 @@
 """The optimizer for each value of `training.optimizer`.
 
 Every worker repeats every step, so its bits must not depend on the processor or on a library's
-build. journal/root-optimizer.md has the gain of each choice.
+build. root-optimizer.md and row-optimizer.md in journal/ have the gain of each choice.
 """
 
 import math
-from collections.abc import Collection, Iterable, Iterator
-from typing import NamedTuple
+from collections.abc import Collection, Sequence
+from itertools import accumulate
 
 import numpy as np
 
-from gradmesh.arrays import FloatVector, view_bytes
+from gradmesh.arrays import Buffer, FloatVector, view_bytes
 from gradmesh.errors import DivergenceError
-from gradmesh.kernels.matrices import sum_squares
+from gradmesh.kernels.update_rules import RowSettings, Rule, StepSettings, subtract_values
+from gradmesh.kernels.vectors import compute_magnitude
 from gradmesh.layout import ParameterLayout
 from gradmesh.optimizers.averaging import ModelAverager
 from gradmesh.optimizers.config import TrainingConfig
-from gradmesh.optimizers.moments import (
-    Adam,
-    Momentum,
-    StepSettings,
-    TableAdam,
-    UpdateRule,
-    compute_unbiased_decay,
-    flush_small_values,
-)
+from gradmesh.optimizers.moments import Moments, compute_unbiased_decay
 from gradmesh.optimizers.ownership import RowOwnership
-from gradmesh.optimizers.schedule import compute_learning_rate, compute_schedule_factor
-from gradmesh.optimizers.soap import select_soap_rule, split_tiles
+from gradmesh.optimizers.rates import compute_scales, get_matrix_shape
+from gradmesh.optimizers.schedule import (
+    compute_decay_factor,
+    compute_learning_rate,
+    compute_schedule_factor,
+    get_peak_learning_rate,
+)
+from gradmesh.optimizers.soap import Soap, select_aspect_ratio, select_rotated_matrices
+from gradmesh.optimizers.tables import RowAdagrad
+from gradmesh.optimizers.vector_layout import select_dense_layout
 from gradmesh.protocol import LearnerState, Step
 
-# The moments, gradient and step of this many parameters fit in a core's cache.
-_CHUNK_SIZE = 1 << 16
 _STEP_COUNT_BYTES = 8
-# SOAP's momentum averages over at most this fraction of the remaining rounds.
+# In a model without matrices, the momentum of "soap" averages over at most this fraction of the
+# remaining rounds, so that a short job converges.
 _MOMENTUM_HORIZON_FRACTION = 0.05
 _MIN_FLOOR_FRACTION = 1 / 64
 # A table's rare keys need large steps. So it stays at the least floor, and has a longer memory.
 _TABLE_HORIZON_FACTOR = 10
-
-
-class _Part(NamedTuple):
-    view: FloatVector
-    rule_type: type[UpdateRule]
-    tensor_name: str
+# Adam is stable only at a lower rate than SOAP.
+_UNROTATED_RATE_FACTOR = 0.5
+# A sparse table keeps its full rate until the schedule has decayed to this fraction.
+_ROW_DECAY_FRACTION = 0.25
+_ROW_FLOOR_FRACTION = 0.4
 
 
 class Optimizer:
     """Implements all of `Learner` but `compute_gradient`.
 
     Its encoded state is the step count, as a little-endian integer, and then the float32 arrays of
-    the rules and of the averager. It is empty before the first step.
+    the tensors and of the averager. It is empty before the first step.
 
     Args:
         parameters: The initial model, a contiguous array. Steps and loads change it in place.
-        table_names: The tensors whose rows are looked up by key. "soap" applies Adam to them.
+        table_names: The tensors whose rows are looked up by key. They include the sparse ones.
+        l2: The penalty of the sparse tables, which their gradients lack.
     """
 
     def __init__(
@@ -64,35 +64,41 @@ class Optimizer:
         parameters: FloatVector,
         table_names: Collection[str] = (),
         ownership: RowOwnership | None = None,
+        l2: float = 0.0,
     ) -> None:
-        self._layout = layout
         self._config = config
         self._parameters = parameters
         self._ownership = ownership
-        tensors = layout.split_vector(parameters)
-        shapes = [tensor.shape for name, tensor in tensors.items() if name not in table_names]
-        self._width_factor = compute_width_factor(config, shapes)
-        matrix_shapes = filter(None, map(_get_matrix_shape, shapes))
-        self._matrix_rule = select_soap_rule(matrix_shapes, layout.parameter_count)
-        # Large initial values, as PyTorch's tables have, must move far.
-        self._table_factors = {
-            name: math.sqrt(max(self._width_factor, min(1.0, _estimate_mean_square(tensor))))
-            for name, tensor in tensors.items()
-            if name in table_names
+        self._dense_layout = select_dense_layout(layout)
+        self._tensors = layout.split_vector(parameters)
+        self._scales = compute_scales(config, self._tensors, table_names)
+        self._penalized_names = {tensor.name for tensor in layout.tensors if tensor.is_penalized}
+        self._sparse_l2 = {
+            name: l2 * (name in self._penalized_names)
+            for name in self._tensors
+            if name in layout.sparse_names
         }
-        # A table with one value a key moves the logit by its rate times the number of key columns.
-        # So its default rate decays with the square of the schedule, and it settles in time.
-        self._offset_tables = {
-            name for name in self._table_factors if not _get_matrix_shape(tensors[name].shape)
+        self._matrix_names: Collection[str] = ()
+        self._rules = self._create_rules()
+        row_names = self._list_row_tables()
+        sizes = {name: 2 * len(self._tensors[name]) for name in row_names}
+        sizes |= {name: rule.state_size for name, rule in self._rules.items()}
+        ends = list(accumulate((sizes.get(name, 0) for name in self._tensors), initial=0))
+        averager_size = (len(parameters) + 1) * config.early_stopping
+        self._state = np.zeros(ends[-1] + averager_size, np.float32)
+        *states, averager_state = np.split(self._state, ends[1:])
+        self._states = dict(zip(self._tensors, states, strict=True))
+        self._averager = ModelAverager(averager_state) if averager_size else None
+        self._weighted_steps = (
+            layout.split_vector(self._averager.weighted_steps) if self._averager else {}
+        )
+        self._row_rules = {
+            name: RowAdagrad(
+                self._tensors[name], self._states[name], self._weighted_steps.get(name)
+            )
+            for name in row_names
         }
-        # One row's gradient in a network falls with the square root of the width.
-        floor, width_root = config.gradient_floor or 0.0, math.sqrt(_compute_width(shapes))
-        self._floor_ranges = {}
-        for name in tensors:
-            high = floor if name in self._offset_tables else floor / width_root
-            low = _MIN_FLOOR_FRACTION * high
-            self._floor_ranges[name] = low, low if name in table_names else high
-        self._reset_state()
+        self._initialize_state()
 
     def get_parameters(self) -> FloatVector:
         return self._parameters
@@ -101,123 +107,143 @@ class Optimizer:
         """Return `Gradient.rate`: the learning rate at `position` as a fraction of the peak."""
         return compute_schedule_factor(self._config, position)
 
-    def apply_step(self, step: Step) -> None:
-        self._parameters -= self.compute_update(step)
-
     @np.errstate(over="ignore", invalid="ignore")
-    def compute_update(self, step: Step) -> FloatVector:
-        """Advance the state, and return what `apply_step` subtracts from the model."""
-        config, position = self._config, step.position
-        update = np.ascontiguousarray(step.gradient)
-        rate = compute_learning_rate(config, position)
+    def apply_step(self, step: Step) -> None:
         self._step_count += 1
-        if self._ownership:
-            self._ownership.suspend_penalty(update, self._parameters, step.owner_factors)
-        if config.optimizer == "sgd":
-            update *= rate
-        else:
-            self._apply_rules(update, rate, position)
-        if config.optimizer == "adamw":
-            is_penalized = self._layout.create_penalty_mask()
-            update += rate * config.weight_decay * np.where(is_penalized, self._parameters, 0)
-        if self._ownership:
-            self._ownership.scale_update(update, step.owner_factors)
-        if self._averager:
-            self._averager.adjust_step(update, position, config.validation_rounds)
-        if not np.isfinite(update).all():
+        updates = self._collect_gradients(step)
+        for name, values in updates.items():
+            self._compute_update(name, values, step)
+        if not all(math.isfinite(compute_magnitude(values)) for values in updates.values()):
             raise DivergenceError(
-                f"the optimizer's step in round {position} is non-finite; "
+                f"the optimizer's step in round {step.position} is non-finite; "
                 "lower training.learning_rate, and start a new job"
             )
-        return update
+        for name, values in updates.items():
+            subtract_values(self._tensors[name], values)
+            if self._averager:
+                self._weighted_steps[name] += self._averager.step_weight * values
+        for name, rows in zip(self._sparse_l2, step.tables, strict=True):
+            if rule := self._row_rules.get(name):
+                if self._ownership:
+                    rule.suspend_penalty(self._ownership.list_absent_rows(step), self._step_count)
+                rule.apply_step(rows, self._compute_row_settings(name, step.position))
+        if self._averager:
+            window_rounds = self._config.validation_rounds
+            self._averager.finish_step(self._parameters, step.position, window_rounds)
 
     def save_state(self) -> LearnerState:
+        return LearnerState(self._parameters.copy(), self.encode_state())
+
+    def encode_state(self) -> Sequence[Buffer]:
         if not self._step_count:
-            return LearnerState(self._parameters.copy())
+            return ()
         count = self._step_count.to_bytes(_STEP_COUNT_BYTES, "little")
-        values = np.concatenate([np.empty(0, np.float32), *self._list_arrays()], axis=None)
-        return LearnerState(self._parameters.copy(), (count, view_bytes(values)))
+        return count, view_bytes(self._state.copy())
 
     def load_state(self, state: LearnerState) -> None:
         """Raise ValueError if `state` is that of another model or optimizer."""
         parts = state.optimizer_parts
         data = memoryview(parts[0] if len(parts) == 1 else b"".join(parts))
-        arrays, offset = self._list_arrays(), _STEP_COUNT_BYTES
-        if len(data) not in (0, size := offset + sum(array.nbytes for array in arrays)):
+        if len(data) not in (0, size := _STEP_COUNT_BYTES + self._state.nbytes):
             raise ValueError(f"the optimizer state has {len(data)} bytes, expected {size}")
         self._parameters[:] = state.parameters
-        if not data:
-            self._reset_state()
-            return
-        self._step_count = int.from_bytes(data[:offset], "little")
-        for array in arrays:
-            array[:] = np.frombuffer(data, np.float32, array.size, offset).reshape(array.shape)
-            offset += array.nbytes
+        if data:
+            self._step_count = int.from_bytes(data[:_STEP_COUNT_BYTES], "little")
+            view_bytes(self._state)[:] = data[_STEP_COUNT_BYTES:]
+        elif self._step_count:
+            self._state[:] = 0
+            self._initialize_state()
 
-    def _reset_state(self) -> None:
-        config = self._config
-        parts = () if config.optimizer == "sgd" else self._split_parts(self._parameters)
+    def _initialize_state(self) -> None:
         self._step_count = 0
-        self._rules = [part.rule_type(part.view.shape) for part in parts]
-        self._averager = ModelAverager(len(self._parameters)) if config.early_stopping else None
+        for name, rule in self._rules.items():
+            if isinstance(rule, Soap):
+                rule.initialize_state(self._states[name])
 
-    def _list_arrays(self) -> list[FloatVector]:
-        arrays = [array for rule in self._rules for array in rule.arrays]
-        return arrays + (self._averager.arrays if self._averager else [])
+    def _list_row_tables(self) -> list[str]:
+        """The other optimizers have PyTorch's results, so they step every row."""
+        return list(self._sparse_l2) if self._config.optimizer == "soap" else []
 
-    def _apply_rules(self, gradient: FloatVector, rate: float, position: int) -> None:
-        """Replace `gradient` with the step."""
-        config, count, momentum = self._config, self._step_count, self._config.momentum
-        if config.optimizer == "soap":
+    def _create_rules(self) -> dict[str, Moments | Soap]:
+        optimizer, row_names = self._config.optimizer, self._list_row_tables()
+        if optimizer == "sgd":
+            return {}
+        rules: dict[str, Moments | Soap] = {}
+        shapes = {}
+        for name, tensor in self._tensors.items():
+            rule = Rule.MOMENTUM if optimizer == "momentum" else Rule.ADAM
+            if optimizer == "soap" and self._scales[name].is_table:
+                rule = Rule.TABLE_ADAM
+            elif optimizer == "soap" and (shape := get_matrix_shape(tensor.shape)):
+                shapes[name] = shape
+            if name not in row_names:
+                rules[name] = Moments(tensor.size, rule)
+        names = select_rotated_matrices(shapes, self._config.max_rotated_values)
+        ratio = select_aspect_ratio((shapes[name] for name in names), len(self._parameters))
+        self._matrix_names = shapes.keys()
+        return rules | {name: Soap(shapes[name], ratio) for name in names}
+
+    def _collect_gradients(self, step: Step) -> dict[str, FloatVector]:
+        """Return the whole gradient of each tensor that is not stepped by rows."""
+        gradients = self._dense_layout.split_vector(np.ascontiguousarray(step.gradient))
+        for (name, l2), rows in zip(self._sparse_l2.items(), step.tables, strict=True):
+            if name not in self._row_rules:
+                gradients[name] = gradient = l2 * self._tensors[name]
+                gradient.reshape(len(gradient), -1)[rows.indexes] += rows.values
+        if self._ownership and (name := self._ownership.table_name) in gradients:
+            self._ownership.suspend_penalty(gradients[name], self._tensors[name], step)
+        return gradients
+
+    def _compute_update(self, name: str, values: FloatVector, step: Step) -> None:
+        """Replace the gradient in `values` with what the step subtracts."""
+        config = self._config
+        rate = compute_learning_rate(config, step.position)
+        if rule := self._rules.get(name):
+            floats = values.astype(np.float32, copy=False)
+            settings = self._compute_settings(name, rate, step.position)
+            rule.compute_step(floats, self._states[name], settings)
+            if floats is not values:
+                values[...] = floats
+        else:
+            values *= rate
+        if config.optimizer == "adamw" and name in self._penalized_names:
+            values += rate * config.weight_decay * self._tensors[name]
+        if self._ownership and name == self._ownership.table_name:
+            self._ownership.scale_update(values, step)
+
+    def _compute_settings(self, name: str, rate: float, position: int) -> StepSettings:
+        config, scales, momentum = self._config, self._scales[name], self._config.momentum
+        rate, second_decay = rate * scales.rate_factor, config.beta2
+        is_rotated = isinstance(self._rules[name], Soap)
+        if config.optimizer == "soap" and not self._matrix_names:
             horizon = _MOMENTUM_HORIZON_FRACTION * (config.rounds - position)
             momentum = min(momentum, 1 - 1 / max(horizon, 1))
-        first = compute_unbiased_decay(momentum, count)
-        dense_decay, table_decay = (
-            compute_unbiased_decay(1 - (1 - config.beta2) / factor, count)
-            for factor in (1, _TABLE_HORIZON_FACTOR if config.optimizer == "soap" else 1)
+        if config.optimizer == "soap" and scales.is_table:
+            second_decay = 1 - (1 - second_decay) / _TABLE_HORIZON_FACTOR
+        if config.width_scaling and scales.is_offset_table:
+            # It moves the logit by its rate times the number of key columns, and must settle.
+            rate *= self.get_rate(position)
+        if config.width_scaling and name in self._matrix_names and not is_rotated:
+            rate *= _UNROTATED_RATE_FACTOR
+        first_decay = compute_unbiased_decay(momentum, self._step_count)
+        return StepSettings(
+            rate,
+            first_decay,
+            compute_unbiased_decay(second_decay, self._step_count),
+            config.epsilon,
+            _MIN_FLOOR_FRACTION * scales.floor,
+            scales.floor,
+            (1 - first_decay) * is_rotated,
         )
-        pairs = zip(self._rules, self._split_parts(gradient), strict=True)
-        for phase, (rule, (view, _, name)) in enumerate(pairs, count):
-            factor = self._table_factors.get(name, self._width_factor)
-            if config.width_scaling and name in self._offset_tables:
-                factor *= self.get_rate(position)
-            second = table_decay if name in self._table_factors else dense_decay
-            epsilon, floors = config.epsilon, self._floor_ranges[name]
-            settings = StepSettings(count, phase, factor * rate, first, second, epsilon, floors)
-            view[:] = rule.compute_step(view.astype(np.float32, copy=False), settings)
-            flush_small_values(rule, phase)
 
-    def _split_parts(self, vector: FloatVector) -> Iterator[_Part]:
-        optimizer = self._config.optimizer
-        for name, tensor in self._layout.split_vector(vector).items():
-            is_table = name in self._table_factors
-            if optimizer == "soap" and not is_table and (shape := _get_matrix_shape(tensor.shape)):
-                for tile in split_tiles(tensor.reshape(shape)):
-                    yield _Part(tile, self._matrix_rule, name)
-            else:
-                rule_type: type[UpdateRule] = Momentum if optimizer == "momentum" else Adam
-                if is_table and optimizer == "soap":
-                    rule_type = TableAdam
-                for start in range(0, tensor.size, _CHUNK_SIZE):
-                    yield _Part(tensor.reshape(-1)[start : start + _CHUNK_SIZE], rule_type, name)
-
-
-def compute_width_factor(config: TrainingConfig, shapes: Iterable[tuple[int, ...]]) -> float:
-    """Return the factor of `config.width_scaling` for a model with tensors of `shapes`."""
-    return 1 / math.sqrt(_compute_width(shapes)) if config.width_scaling else 1.0
-
-
-def _compute_width(shapes: Iterable[tuple[int, ...]]) -> int:
-    return max(map(min, filter(None, map(_get_matrix_shape, shapes))), default=1)
-
-
-def _get_matrix_shape(shape: tuple[int, ...]) -> tuple[int, int] | None:
-    sizes = [size for size in shape if size != 1]
-    return (sizes[0], math.prod(sizes[1:])) if len(sizes) > 1 and all(sizes) else None
-
-
-def _estimate_mean_square(values: FloatVector) -> float:
-    """Round to five bits, because the workers' initial models can differ in their last bits."""
-    mantissa, exponent = math.frexp(sum_squares(values) / max(1, values.size))
-    # With an irrational offset, no normalized initialization lies on a rounding boundary.
-    return math.ldexp(int(32 * mantissa + math.pi / 6), exponent - 5)
+    def _compute_row_settings(self, name: str, position: int) -> RowSettings:
+        """A row has the sum of up to `1 / forgetting_rate` squares, where Adam has their mean."""
+        config, scales = self._config, self._scales[name]
+        forgetting_rate = (1 - config.beta2) / _TABLE_HORIZON_FACTOR
+        rate = get_peak_learning_rate(config) * scales.rate_factor
+        rate *= math.sqrt(min(config.rounds, 1 / forgetting_rate))
+        rate *= min(1.0, compute_decay_factor(config, position) / _ROW_DECAY_FRACTION)
+        floor = max(_ROW_FLOOR_FRACTION * scales.floor, config.epsilon)
+        weight = self._averager.step_weight if self._averager else 0.0
+        l2 = self._sparse_l2[name]
+        return RowSettings(self._step_count, rate, forgetting_rate, floor * floor, l2, weight)

@@ -41,15 +41,21 @@ def compute_schedule_factor(config: TrainingConfig, schedule_round: int) -> floa
     if config.schedule == "constant":
         return 1.0
     warmup = min(1.0, (schedule_round + 1) / (config.warmup_fraction * config.rounds + 1))
+    return warmup * compute_decay_factor(config, schedule_round)
+
+
+def compute_decay_factor(config: TrainingConfig, schedule_round: int) -> float:
+    """As `compute_schedule_factor`, without the warm-up."""
     remaining = max(0.0, 1 - schedule_round / config.rounds)
     square, sine = remaining * remaining, _compute_sine(remaining * math.pi / 2)
     decays = {
         "quadratic": square,
         "quartic": square * square,
         "linear": remaining,
+        "constant": 1.0,
         "cosine": sine * sine,
     }
-    return warmup * decays[config.schedule]
+    return decays[config.schedule]
 
 
 def sample_schedule_factors(config: TrainingConfig) -> tuple[float, ...]:

@@ -1,12 +1,14 @@
-"""SOAP (arXiv:2409.11321): Adam in the eigenbases of a matrix's two gradient covariances."""
+"""Divides matrices into the tiles of SOAP, which kernels/native/soap.h steps."""
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Iterator
+from itertools import accumulate, product
 
 import numpy as np
 
 from gradmesh.arrays import FloatVector
-from gradmesh.kernels.matrices import decompose_symmetric, multiply_matrices
-from gradmesh.optimizers.moments import Adam, StepSettings
+from gradmesh.kernels.update_rules import StepSettings, step_tiles
+
+Shape = tuple[int, int]
 
 # The cost of a step for each parameter is proportional to this. journal/root-optimizer.md
 _MAX_TILE_SIZE = 128
@@ -16,70 +18,51 @@ _MAX_ASPECT_RATIO = 5
 _SPARE_BASIS_VALUES = 1 << 23
 
 
-def split_tiles(matrix: FloatVector) -> list[FloatVector]:
-    """Return views of nearly equal size that cover `matrix`."""
-    row_parts, column_parts = (-(-size // _MAX_TILE_SIZE) for size in matrix.shape)
-    return [
-        tile
-        for rows in np.array_split(matrix, row_parts)
-        for tile in np.array_split(rows, column_parts, axis=1)
-    ]
-
-
 class Soap:
-    """The covariances of one tile, their eigenvectors as rows, and Adam's rotated moments."""
+    """A side of a tile that is over `max_aspect_ratio` times the other has no basis."""
 
-    max_aspect_ratio = _MAX_TILE_SIZE
+    def __init__(self, shape: Shape, max_aspect_ratio: int = _MAX_TILE_SIZE) -> None:
+        tiles, offset, self._shape, self._diagonals = [], 0, shape, []
+        for start, sizes in _split_tiles(shape):
+            basis_sizes = [size * (size <= max_aspect_ratio * min(sizes)) for size in sizes]
+            tiles.append((start, offset, *sizes, *basis_sizes))
+            offset += 2 * sizes[0] * sizes[1] + sum(size * size for size in basis_sizes)
+            for size in basis_sizes:
+                self._diagonals.append(slice(offset, offset := offset + size * size, size + 1))
+        self._tiles = np.array(tiles, np.int64)
+        self.state_size = offset
 
-    def __init__(self, shape: tuple[int, ...]) -> None:
-        self._adam = Adam(shape)
-        self._bases: dict[int, FloatVector] = {
-            axis: np.eye(size, dtype=np.float32)
-            for axis, size in enumerate(shape)
-            if size <= self.max_aspect_ratio * min(shape)
-        }
-        self._covariances = {axis: np.zeros_like(basis) for axis, basis in self._bases.items()}
-        self.arrays = [*self._adam.arrays, *self._covariances.values(), *self._bases.values()]
+    def initialize_state(self, state: FloatVector) -> None:
+        for diagonal in self._diagonals:
+            state[diagonal] = 1
 
-    def compute_step(self, gradient: FloatVector, settings: StepSettings) -> FloatVector:
-        gradient = np.ascontiguousarray(gradient)
-        for axis, covariance in self._covariances.items():
-            factor = gradient.T if axis else gradient
-            product = multiply_matrices(factor, factor.T)
-            covariance += (1 - settings.second_decay) * (product - covariance)
-        # In an outdated basis, the strongest direction leaks into all others, and its step grows.
-        self._refresh_bases()
-        step = self._adam.compute_step(_transform_axes(gradient, self._bases), settings)
-        return _transform_axes(step, {axis: basis.T for axis, basis in self._bases.items()})
-
-    def _refresh_bases(self) -> None:
-        rotations = {}
-        for axis, basis in self._bases.items():
-            eigenvectors = decompose_symmetric(self._covariances[axis])[1]
-            rotations[axis] = multiply_matrices(eigenvectors, basis.T)
-            basis[:] = eigenvectors
-        first, second = self._adam.arrays
-        first[:] = _transform_axes(first, rotations)
-        squares = {axis: rotation * rotation for axis, rotation in rotations.items()}
-        second[:] = _transform_axes(second, squares)
+    def compute_step(self, values: FloatVector, state: FloatVector, settings: StepSettings) -> None:
+        step_tiles(values.reshape(self._shape), state, settings, self._tiles)
 
 
-class CompactSoap(Soap):
-    """Does not rotate the long side of a narrow tile, whose basis is far larger than the tile."""
-
-    max_aspect_ratio = _MAX_ASPECT_RATIO
-
-
-def select_soap_rule(shapes: Iterable[tuple[int, int]], parameter_count: int) -> type[Soap]:
-    """Return `Soap`, which converges faster, unless its state for `shapes` is too large."""
-    tiles = (tile for shape in shapes for tile in split_tiles(np.broadcast_to(0.0, shape)))
-    value_count = sum(size * size for tile in tiles for size in tile.shape)
+def select_aspect_ratio(shapes: Iterable[Shape], parameter_count: int) -> int:
+    """Give every side a basis, which converges faster, unless that state is too large."""
+    tiles = (sizes for shape in shapes for _, sizes in _split_tiles(shape))
+    value_count = sum(size * size for sizes in tiles for size in sizes)
     max_value_count = (_MAX_ASPECT_RATIO + 1) * parameter_count + _SPARE_BASIS_VALUES
-    return Soap if value_count <= max_value_count else CompactSoap
+    return _MAX_TILE_SIZE if value_count <= max_value_count else _MAX_ASPECT_RATIO
 
 
-def _transform_axes(tile: FloatVector, matrices: Mapping[int, FloatVector]) -> FloatVector:
-    """Apply each of `matrices` along its axis of `tile`."""
-    for axis, matrix in matrices.items():
-        tile = multiply_matrices(tile, matrix.T) if axis else multiply_matrices(matrix, tile)
-    return tile
+def select_rotated_matrices(shapes: dict[str, Shape], max_value_count: int | None) -> set[str]:
+    """Return the smallest matrices that together have at most `max_value_count` values."""
+    sizes = {name: row_count * width for name, (row_count, width) in shapes.items()}
+    names = sorted(sizes, key=sizes.__getitem__)
+    totals = zip(names, accumulate(sizes[name] for name in names), strict=True)
+    return {name for name, total in totals if max_value_count is None or total <= max_value_count}
+
+
+def _split_tiles(shape: Shape) -> Iterator[tuple[int, Shape]]:
+    """Yield the offsets and shapes of tiles of nearly equal size."""
+    for (row, row_count), (column, width) in product(*map(_split_side, shape)):
+        yield row * shape[1] + column, (row_count, width)
+
+
+def _split_side(size: int) -> list[tuple[int, int]]:
+    part_count = -(-size // _MAX_TILE_SIZE)
+    length, remainder = divmod(size, part_count)
+    return [(i * length + min(i, remainder), length + (i < remainder)) for i in range(part_count)]

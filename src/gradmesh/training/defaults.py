@@ -27,6 +27,8 @@ _MAX_INPUT = 10
 # A job should validate on this many rows of the rarer label, within the limit below.
 _RARE_LABEL_VALIDATION_ROW_COUNT = 20
 _MAX_VALIDATION_FRACTION = 0.1
+# SOAP takes about 0.1 s of three cores for this many values.
+_MAX_ROTATED_VALUES = 3_000_000
 
 
 def resolve_training_defaults(
@@ -53,6 +55,7 @@ def resolve_training_defaults(
         learning_rate=compute_default_soap_rate(config),
         width_scaling="learning_rate" not in given_keys,
         momentum=DEFAULT_SOAP_MOMENTUM,
+        max_rotated_values=_MAX_ROTATED_VALUES,
     )
 
 

@@ -20,9 +20,9 @@ from gradmesh.protocol import (
     Step,
     Validation,
 )
+from gradmesh.training.built_in import BuiltInTrainer
 from gradmesh.training.config import TrainingConfig
-from gradmesh.training.logistic import LogisticTrainer
-from gradmesh.training.mlp import MlpTrainer
+from gradmesh.training.layout import ParameterLayout
 from gradmesh.training.trainer import Trainer
 from gradmesh.training.trainer_checks import compute_checked_gradient
 
@@ -35,7 +35,11 @@ class LearnerProvider(Protocol):
     """A `Trainer` that supplies its own `Learner`."""
 
     def create_learner(
-        self, batch_source: BatchSource, objective_weight: float, config: TrainingConfig
+        self,
+        batch_source: BatchSource,
+        objective_weight: float,
+        config: TrainingConfig,
+        has_sparse_tables: bool = True,
     ) -> Learner:
         """The caller removes the validation rows from `batch_source`, and computes their loss."""
         ...
@@ -56,6 +60,7 @@ def create_learner(
     *,
     owned_buckets: Sequence[bytes] = (),
     initial_parameters: FloatVector | None = None,
+    has_sparse_tables: bool = True,
 ) -> Learner:
     """Create the learner of a worker whose term of the objective has `objective_weight`.
 
@@ -63,14 +68,17 @@ def create_learner(
         batch_source: Must be a `Split` if the job has a `validation_fraction`.
         owned_buckets: As in `Manifest`.
         initial_parameters: Replace those that the trainer creates.
+        has_sparse_tables: False for a manifest without any, as that of an earlier release.
     """
     split = cast(Split, batch_source) if training_config.validation_fraction else None
     source = _RelabelingSource(batch_source)
     if isinstance(trainer, LearnerProvider):
-        learner = trainer.create_learner(source, objective_weight, training_config)
+        learner = trainer.create_learner(
+            source, objective_weight, training_config, has_sparse_tables
+        )
     else:
         learner = _MinibatchLearner(
-            trainer, source, objective_weight, training_config, owned_buckets
+            trainer, source, objective_weight, training_config, owned_buckets, has_sparse_tables
         )
     if initial_parameters is not None:
         learner.load_state(LearnerState(initial_parameters))
@@ -171,15 +179,18 @@ class _MinibatchLearner(Optimizer):
         weight: float,
         config: TrainingConfig,
         owned_buckets: Sequence[bytes],
+        has_sparse_tables: bool,
     ) -> None:
         long_names = [t.name for t in trainer.layout.tensors if t.shape >= (MIN_TABLE_ROW_COUNT,)]
         table_names = getattr(trainer, "table_names", long_names)
         parameters = np.array(trainer.create_parameters(config.seed))
-        ownership = None
-        if isinstance(trainer, LogisticTrainer | MlpTrainer):
+        ownership, l2 = None, 0.0
+        if isinstance(trainer, BuiltInTrainer):
             l2 = trainer.penalty.l2
-            ownership = RowOwnership(trainer.layout, trainer.table_names[0], l2, owned_buckets)
-        super().__init__(trainer.layout, config, parameters, table_names, ownership)
+            ownership = RowOwnership(trainer.table_names[0], l2, owned_buckets)
+        layout = trainer.layout if has_sparse_tables else ParameterLayout(trainer.layout.tensors)
+        super().__init__(layout, config, parameters, table_names, ownership, l2)
+        self._is_sparse = bool(layout.sparse_names)
         self._trainer = trainer
         self._batch_source = batch_source
         self._weight = weight
@@ -188,18 +199,18 @@ class _MinibatchLearner(Optimizer):
     @np.errstate(over="ignore", invalid="ignore")
     def compute_gradient(self, task: GradientTask) -> Gradient:
         model, next_step_index = self.get_parameters(), task.step_index + task.step_count
-        total, losses, rate = None, [], self.get_rate(task.position)
-        for step_index in range(task.step_index, next_step_index):
-            batch = self._batch_source.read_batch(step_index)
-            if len(batch.labels) == 0:
-                continue
-            loss, gradient = compute_checked_gradient(self._trainer, model, batch)
-            losses.append(loss)
-            if total is None:
-                total = gradient
-            else:
-                total += gradient
-        if total is None:
+        batches = map(self._batch_source.read_batch, range(task.step_index, next_step_index))
+        filled_batches = [batch for batch in batches if len(batch.labels)]
+        rate, trainer = self.get_rate(task.position), self._trainer
+        if not filled_batches:
             return Gradient(None, 0.0, next_step_index, self._weight, rate)
-        total /= len(losses)
-        return Gradient(total, sum(losses) / len(losses), next_step_index, self._weight, rate)
+        if self._is_sparse and isinstance(trainer, BuiltInTrainer):
+            loss, total, rows = trainer.compute_sparse_gradient(model, filled_batches)
+            return Gradient(total, loss, next_step_index, self._weight, rate, tables=[rows])
+        loss, total = compute_checked_gradient(trainer, model, filled_batches[0])
+        for batch in filled_batches[1:]:
+            batch_loss, gradient = compute_checked_gradient(trainer, model, batch)
+            loss += batch_loss
+            total += gradient
+        total /= len(filled_batches)
+        return Gradient(total, loss / len(filled_batches), next_step_index, self._weight, rate)

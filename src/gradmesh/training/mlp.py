@@ -7,18 +7,17 @@ import numpy as np
 from gradmesh.arrays import FloatVector
 from gradmesh.data.batch import Batch
 from gradmesh.data.encoding import FeatureEncoding
-from gradmesh.kernels.steps import add_to_table, apply_relu, backpropagate_relu, embed_inputs
+from gradmesh.kernels.steps import apply_relu, backpropagate_relu, embed_inputs
+from gradmesh.training.built_in import BuiltInTrainer, Tensors
 from gradmesh.training.config import ModelConfig
-from gradmesh.training.layout import ParameterLayout, TensorSpec
+from gradmesh.training.layout import TensorSpec
 from gradmesh.training.objective import (
-    L2Penalty,
     compute_log_loss,
     compute_prior_logit,
-    compute_probabilities,
 )
 
 
-class MlpTrainer:
+class MlpTrainer(BuiltInTrainer):
     """A `Trainer` with one embedding table, ReLU hidden layers and a linear output."""
 
     table_names = ("embedding.weight",)
@@ -30,15 +29,14 @@ class MlpTrainer:
         for index, shape in enumerate(pairwise((input_size, *config.hidden_sizes, 1))):
             tensors.append(TensorSpec(f"layers.{index}.weight", shape))
             tensors.append(TensorSpec(f"layers.{index}.bias", shape[1:], is_penalized=False))
-        self.layout = ParameterLayout(tensors)
         l2 = config.compute_l2(encoding.positive_rate, encoding.effective_row_count)
-        self.penalty = L2Penalty(self.layout, l2)
+        super().__init__(tensors, l2)
         self._positive_rate = encoding.positive_rate
 
     def create_parameters(self, seed: int) -> FloatVector:
         generator = np.random.default_rng(seed)
         parameters = np.zeros(self.layout.parameter_count, dtype=np.float32)
-        _, layers = self._split_layers(parameters)
+        layers = _list_layers(self.layout.split_vector(parameters))
         # Embeddings start at zero, so that a key absent from the training data has no effect.
         # Without numeric features, only a non-zero bias then gives a hidden unit a gradient.
         for weight, bias in layers:
@@ -47,12 +45,12 @@ class MlpTrainer:
         layers[-1][1][:] = compute_prior_logit(self._positive_rate)
         return parameters
 
-    def compute_gradient(self, parameters: FloatVector, batch: Batch) -> tuple[float, FloatVector]:
-        embedding, layers = self._split_layers(parameters)
-        inputs, logits = _compute_activations(embedding, layers, batch)
+    def _backpropagate(
+        self, tensors: Tensors, batch: Batch, gradients: Tensors
+    ) -> tuple[float, FloatVector]:
+        layers, layer_gradients = _list_layers(tensors), _list_layers(gradients)
+        inputs, logits = _compute_activations(tensors["embedding.weight"], layers, batch)
         loss, residuals = compute_log_loss(logits, batch.labels)
-        penalty, gradient = self.penalty.compute_gradient(parameters)
-        embedding_gradient, layer_gradients = self._split_layers(gradient)
         layer_gradients[-1][1][0] += residuals.sum()
         delta = residuals[:, None]
         for index in reversed(range(len(layers))):
@@ -64,23 +62,16 @@ class MlpTrainer:
                 backpropagate_relu(delta, inputs[index], layer_gradients[index - 1][1])
             else:
                 delta = np.dot(delta, weight[batch.numeric.shape[1] :].T)
-        add_to_table(embedding_gradient, batch.categorical, delta)
-        return loss + penalty, gradient
+        return loss, delta
 
-    def compute_loss(self, parameters: FloatVector, batch: Batch) -> float:
-        _, logits = _compute_activations(*self._split_layers(parameters), batch)
-        return compute_log_loss(logits, batch.labels)[0]
+    def _compute_logits(self, tensors: Tensors, batch: Batch) -> FloatVector:
+        return _compute_activations(tensors["embedding.weight"], _list_layers(tensors), batch)[1]
 
-    def predict(self, parameters: FloatVector, batch: Batch) -> FloatVector:
-        _, logits = _compute_activations(*self._split_layers(parameters), batch)
-        return compute_probabilities(logits)
 
-    def _split_layers(
-        self, vector: FloatVector
-    ) -> tuple[FloatVector, list[tuple[FloatVector, FloatVector]]]:
-        """Return views of the embedding table and of each layer's weight and bias."""
-        embedding, *dense = self.layout.split_vector(vector).values()
-        return embedding, list(zip(dense[::2], dense[1::2], strict=True))
+def _list_layers(tensors: Tensors) -> list[tuple[FloatVector, FloatVector]]:
+    """Return each layer's weight and bias."""
+    dense = [tensor for name, tensor in tensors.items() if name != "embedding.weight"]
+    return list(zip(dense[::2], dense[1::2], strict=True))
 
 
 def _compute_activations(

@@ -1,6 +1,7 @@
 """The terms of the objective that the built-in models share."""
 
 import math
+from functools import cached_property
 
 import numpy as np
 
@@ -30,7 +31,11 @@ class L2Penalty:
 
     def __init__(self, layout: ParameterLayout, l2: float) -> None:
         self.l2 = l2
-        self._coefficients = l2 * layout.create_penalty_mask()
+        self._layout = layout
+
+    @cached_property
+    def _coefficients(self) -> FloatVector:
+        return self.l2 * self._layout.create_penalty_mask()
 
     def compute_gradient(self, parameters: FloatVector) -> tuple[float, FloatVector]:
         """Return the penalty and its gradient, as a new array."""

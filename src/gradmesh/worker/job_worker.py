@@ -179,6 +179,7 @@ def create_worker_learner(
         training,
         owned_buckets=manifest.owned_buckets,
         initial_parameters=initial_parameters,
+        has_sparse_tables=any(tensor.is_sparse for tensor in manifest.tensors),
     )
 
 

@@ -298,13 +298,6 @@ BIND(compute_residuals, "Fff") {
     return PyFloat_FromDouble(loss);
 }
 
-BIND(apply_moments, "FFFfnnnn") {
-    UpdateRule rule = {numbers[0], numbers[1], numbers[2], numbers[3]};
-    REQUIRE(vectors[1].data && vectors[3].data && have_one_type(vectors, 4, true));
-    RUN(vectors[0].size, CALL_TYPED(vectors[0], apply_moments, vectors, rule));
-    Py_RETURN_NONE;
-}
-
 BIND(split_rows, "FFFfi") {
     Vector rows = vectors[3], order = vectors[4];
     Py_ssize_t count = vectors[2].size;
@@ -333,15 +326,6 @@ BIND(multiply_matrices, "Fnfnfn") {
     Matrix first = create_matrix(left, rows, depth, numbers[1]);
     Matrix second = create_matrix(right, depth, columns, numbers[2]);
     RUN(output.size / 8.0 * depth, multiply_matrices((void *)output.data, first, second));
-    Py_RETURN_NONE;
-}
-
-BIND(decompose_symmetric, "Fn") {
-    REQUIRE(vectors[0].item_bytes == 8 && (uintptr_t)vectors[0].data % 8 == 0);
-    REQUIRE(numbers[0] >= 0 && numbers[0] <= INT16_MAX);
-    ptrdiff_t size = numbers[0];
-    REQUIRE(vectors[0].size == (2 * size + 3) * size);
-    RUN(size * size * size, decompose_symmetric((double *)vectors[0].data, size));
     Py_RETURN_NONE;
 }
 
@@ -392,12 +376,17 @@ BIND(sum_squares, "f") {
     return PyFloat_FromDouble(sum);
 }
 
+#include "update_bindings.h"
+
 #define METHOD(name) {#name, (PyCFunction)(void (*)(void))call_##name, METH_FASTCALL, NULL}
 
 static PyMethodDef methods[] = {
     METHOD(add_sketches),
     METHOD(add_to_table),
-    METHOD(apply_moments),
+    METHOD(apply_rule),
+    METHOD(step_rows),
+    METHOD(step_tiles),
+    METHOD(subtract_values),
     METHOD(apply_relu),
     METHOD(backpropagate_relu),
     METHOD(compute_residuals),
@@ -412,7 +401,6 @@ static PyMethodDef methods[] = {
     METHOD(decode_values),
     METHOD(split_rows),
     METHOD(multiply_matrices),
-    METHOD(decompose_symmetric),
     METHOD(sum_squares),
     METHOD(decode_floats),
     METHOD(find_basis),

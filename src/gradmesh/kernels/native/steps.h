@@ -10,10 +10,6 @@ typedef struct {
     ptrdiff_t row_count, numeric_count, key_count, width;
 } InputShape;
 
-typedef struct {
-    double momentum, beta2, epsilon, rate;
-} UpdateRule;
-
 typedef int32_t UnalignedInt32 __attribute__((aligned(1), may_alias));
 
 /* Conversion to doubles would slow these loops, so they are compiled for each type. */

@@ -77,23 +77,4 @@ KERNEL void TYPED(backpropagate_relu)(Vector deltas, Vector bias_gradient, Vecto
     }
 }
 
-/* `vectors` has the model, both moments and the direction. Without a second moment, this is
- * SGD with momentum. */
-KERNEL void TYPED(apply_moments)(const Vector *vectors, UpdateRule rule) {
-    Value *model = (void *)vectors[0].data, *first = (void *)vectors[1].data;
-    Value *second = (void *)vectors[2].data, *direction = (void *)vectors[3].data;
-    Real momentum = rule.momentum, first_weight = 1 - rule.momentum, epsilon = rule.epsilon;
-    Real beta2 = rule.beta2, second_weight = 1 - rule.beta2, rate = rule.rate;
-    ptrdiff_t size = vectors[0].size;
-    _Pragma("GCC ivdep") for (ptrdiff_t i = 0; i < size; i++) {
-        Real update = first[i] = first[i] * momentum + first_weight * direction[i];
-        if (second) {
-            Real term = direction[i] * direction[i];
-            Real square = second[i] = second[i] * beta2 + second_weight * term;
-            update /= _Generic(square, float: sqrtf, double: sqrt)(square) + epsilon;
-        }
-        model[i] -= update * rate;
-    }
-}
-
 #undef Value

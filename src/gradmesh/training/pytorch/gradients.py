@@ -81,11 +81,15 @@ class GradientSum:
         self.minibatch_count += 1
 
     @torch.no_grad()
-    def add_penalty(self, l2: float) -> float:
+    def add_penalty(self, l2: float, *, includes_tables: bool) -> float:
         """Add the regularizer's gradient for each minibatch so far, and return its value."""
         specs, squared_norm = self._flat_module.layout.tensors, 0.0
         for index, parameter in self._flat_module.parameters.items():
-            if l2 and specs[index].is_penalized:
+            if (
+                l2
+                and specs[index].is_penalized
+                and (includes_tables or index in self._dense_shapes)
+            ):
                 self._add_term(index, parameter * (l2 * self.minibatch_count), may_keep=True)
                 squared_norm += float(parameter.flatten().dot(parameter.flatten()))
         return 0.5 * l2 * squared_norm

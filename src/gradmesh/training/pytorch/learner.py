@@ -7,6 +7,7 @@ from typing import Any
 import torch
 from torch import Tensor
 
+from gradmesh.arrays import FloatVector
 from gradmesh.data.batch import Batch, BatchSource
 from gradmesh.optimizers import Optimizer
 from gradmesh.protocol import Gradient, GradientTask, LearnerState, Step
@@ -16,33 +17,60 @@ from gradmesh.training.pytorch.gradients import UsedRows
 from gradmesh.training.pytorch.replica import Replica
 from gradmesh.training.pytorch.schedule import compute_difference
 
+# A write through `data` is detected in this many of a step's rows of a sparse table.
+_CHECKED_ROW_COUNT = 4096
+
 
 class BuiltInReplica(Replica):
     """Steps with gradmesh's own optimizer, on the CPU."""
 
-    def __init__(self, flat_module: FlatModule, config: TrainingConfig) -> None:
-        tables = {embedding.weight for embedding in find_embeddings(flat_module.module)}
-        names = [name for name, item in flat_module.module.named_parameters() if item in tables]
-        self.optimizer = Optimizer(flat_module.layout, config, flat_module.create_vector(), names)
+    def __init__(self, flat_module: FlatModule, config: TrainingConfig, l2: float) -> None:
+        layout, module = flat_module.layout, flat_module.module
+        tables = {embedding.weight: embedding for embedding in find_embeddings(module)}
+        names = [name for name, item in module.named_parameters() if item in tables]
+        self.optimizer = Optimizer(layout, config, flat_module.create_vector(), names, l2=l2)
         flat_module.bind_vector(self.optimizer.get_parameters())
+        for name in layout.sparse_names:
+            embedding = tables[module.get_parameter(name)]
+            # The backward pass then fills no whole table. These two options lack that variant.
+            embedding.sparse = (
+                not embedding.scale_grad_by_freq and getattr(embedding, "mode", "") != "max"
+            )
         super().__init__(flat_module, (), (), config.rounds)
 
+    def get_parameters(self) -> FloatVector:
+        """On the CPU, this copies only the tensors that the module has replaced."""
+        return self.flat_module.store_vector(self.optimizer.get_parameters())
+
     def save_state(self) -> LearnerState:
-        state, parts = super().save_state(), self.optimizer.save_state().optimizer_parts
+        state, parts = super().save_state(), self.optimizer.encode_state()
         return replace(state, optimizer_parts=[*state.optimizer_parts, *parts])
 
     def _run_optimizers(self, step: Step, indexes: list[int]) -> UsedRows:
-        flat_module = self.flat_module
-        means = flat_module.split_tensor(torch.from_numpy(step.gradient))
-        for index in flat_module.parameters.keys() - set(indexes):
-            means[index].zero_()
-        self._buffers.renormalize_rows({flat_module.parameters[i]: means[i] for i in indexes})
+        flat_module, used = self.flat_module, dict.fromkeys(indexes)
+        specs, means = (
+            flat_module.layout.tensors,
+            self._buffers.dense_layout.split_vector(step.gradient),
+        )
+        names = (spec.name for spec in specs if spec.name not in means)
+        tables = dict(zip(names, step.tables, strict=True))
+        for index in flat_module.parameters:
+            if index not in used:
+                name = specs[index].name
+                (tables[name].values if name in tables else means[name])[...] = 0
+            elif rows := tables.get(specs[index].name):
+                used[index] = torch.tensor(
+                    rows.indexes[:_CHECKED_ROW_COUNT], device=flat_module.device
+                )
+        if self._buffers.list_bounded_tables():
+            gradients = self.gradient_sum.split_step(step, indexes).items()
+            self._buffers.renormalize_rows({flat_module.parameters[i]: g for i, g in gradients})
         if self._has_written or self._buffers.list_bounded_tables():
             flat_module.store_vector(self.optimizer.get_parameters())
         self.optimizer.apply_step(step)
         flat_module.bind_vector(self.optimizer.get_parameters())
         self._buffers.restore_buffers()
-        return dict.fromkeys(indexes)
+        return used
 
     def _load_content(self, content: dict[str, Any]) -> None:
         parameters = self.flat_module.store_vector(self.optimizer.get_parameters())
@@ -81,7 +109,9 @@ class ModuleLearner:
             if len((batch := self._batch_source.read_batch(step_index)).labels):
                 losses.append(self._run_backward(flat_module, batch))
                 replica.gradient_sum.add_gradients(parameters, may_keep=True)
-        penalty = replica.gradient_sum.add_penalty(self._l2)
+        penalty = replica.gradient_sum.add_penalty(
+            self._l2, includes_tables=not isinstance(replica, BuiltInReplica)
+        )
         replica.finish_body()
         edits = compute_difference(settings, replica.program.current)
         loss = float(sum(losses)) / max(len(losses), 1) + penalty

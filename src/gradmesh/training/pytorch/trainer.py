@@ -15,10 +15,13 @@ from torch.optim.lr_scheduler import LRScheduler
 from gradmesh.arrays import FloatVector
 from gradmesh.data.batch import Batch, BatchSource
 from gradmesh.errors import InputError
+from gradmesh.optimizers.tables import MIN_SPARSE_ROW_COUNT
 from gradmesh.protocol import Learner
 from gradmesh.training.config import ModelConfig, TrainingConfig
+from gradmesh.training.layout import ParameterLayout
 from gradmesh.training.objective import L2Penalty, compute_probabilities
 from gradmesh.training.pytorch.flat_module import FlatModule
+from gradmesh.training.pytorch.gradients import find_row_tables
 from gradmesh.training.pytorch.learner import BuiltInReplica, ModuleLearner
 from gradmesh.training.pytorch.optimizers import create_job_optimizer, create_job_scheduler
 from gradmesh.training.pytorch.output_check import check_evaluation, check_logits
@@ -67,7 +70,12 @@ class TorchTrainer:
         module = flat_module.module
         if not isinstance(module, torch.jit.ScriptModule):
             check_call(module.forward, _INPUT_NAMES, f"{type(module).__name__}.forward")
-        self.layout = flat_module.layout
+        names = find_row_tables(module)
+        if not self._has_torch_optimizer:
+            names = [
+                name for name in names if len(module.get_parameter(name)) >= MIN_SPARSE_ROW_COUNT
+            ]
+        self.layout = ParameterLayout(flat_module.layout.tensors, names)
         self.has_buffers = len(flat_module.parameters) < len(flat_module.sizes)
 
     def create_parameters(self, seed: int) -> FloatVector:
@@ -80,10 +88,17 @@ class TorchTrainer:
         return flat_module.module.eval()
 
     def create_learner(
-        self, batch_source: BatchSource, objective_weight: float, config: TrainingConfig
+        self,
+        batch_source: BatchSource,
+        objective_weight: float,
+        config: TrainingConfig,
+        has_sparse_tables: bool = True,
     ) -> Learner:
         """Return a learner with its own module."""
-        replica = self._create_replica(self._create_flat_module(), config)
+        flat_module = self._create_flat_module()
+        if has_sparse_tables:
+            flat_module.layout = self.layout
+        replica = self._create_replica(flat_module, config)
         return ModuleLearner(
             replica, batch_source, self._run_backward, self._l2, objective_weight, config
         )
@@ -139,7 +154,7 @@ class TorchTrainer:
         if config.seed:
             flat_module.load_vector(self.create_parameters(config.seed))
         if not self._has_torch_optimizer:
-            return BuiltInReplica(flat_module, config)
+            return BuiltInReplica(flat_module, config, self._l2)
         created = self._create_optimizer(flat_module.module, config)
         optimizers = [created] if isinstance(created, Optimizer) else created
         interval = 1 if self._create_scheduler is create_job_scheduler else config.scheduler_rounds
