@@ -84,6 +84,7 @@ class Replica:
         self._emit = emit
         # The learner has saved or loaded these. The value is None while the file is written.
         self._own: dict[EntryId, _OwnCheckpoint | None] = {}
+        self._idle_key: tuple[object, ...] = ()
         self.entry: EntryId | None = EntryId()
         self.started_at = math.inf
 
@@ -134,6 +135,14 @@ class Replica:
         return None
 
     def poll(self, now: float) -> None:
+        log, digests = self._log, self._files.digests
+        # Most polls of a round follow events that change none of these.
+        if self._idle_key != (self.entry, log.public_head, log.base, digests, self._own):
+            self._start_next_call(now)
+            key = self.entry, log.public_head, log.base, digests.copy(), self._own.copy()
+            self._idle_key = key if self.started_at == math.inf else ()
+
+    def _start_next_call(self, now: float) -> None:
         log = self._log
         while self.started_at == math.inf:
             if checkpoint := self._select_checkpoint():
