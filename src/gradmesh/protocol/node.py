@@ -15,6 +15,7 @@ from gradmesh.protocol.consensus.roster import Rosters, format_term
 from gradmesh.protocol.consensus.terms import Election
 from gradmesh.protocol.outbox import Outbox
 from gradmesh.protocol.overlay.checkpoints import CheckpointFiles
+from gradmesh.protocol.overlay.copies import VectorExchange
 from gradmesh.protocol.overlay.discovery import Discovery
 from gradmesh.protocol.overlay.gossip import Gossip
 from gradmesh.protocol.overlay.links import Link, LinkTable
@@ -81,6 +82,7 @@ class Node:
         self.job_log = job_log = JobLog(settings, membership, state, store, emit)
         self._log, self._committer = job_log.log, job_log.committer
         self.links = links = LinkTable(incarnation, network.link_timeout_seconds)
+        self._vectors = vectors = VectorExchange(links, self._log.head)
         self._files = files = CheckpointFiles(store, links, emit)
         self._follower = Follower(
             job_log, verifier, store, files, verify_start, emit, self._handle_head
@@ -104,7 +106,8 @@ class Node:
             self._log,
             Gossip(membership, self.election, network.link_timeout_seconds),
             self.notices,
-            Replicator(self._log, store, links, files.digests, job_log.get_base, emit),
+            Replicator(self._log, store, links, vectors, files.digests, job_log.get_base, emit),
+            vectors,
             self._checker,
             self.waits,
             self._timeouts,
@@ -207,12 +210,14 @@ class Node:
         previous_state, is_premature = link.state, False
         received, has_loss = link.receive_packet(packet, now)
         links.record_packet(link, packet, now)
+        request_at = min(scale_time(self.roles.inbox, now), now + links.timeout_seconds / 2)
         if has_loss:
             self._timeouts.record_loss()
         try:
             for message in received:
                 try:
-                    self._handle_message(link, message, now)
+                    if not self._vectors.hold_message(link, message, request_at):
+                        self._handle_message(link, message, now)
                 except messages.PrematureMessageError:
                     is_premature = True
                 finally:
@@ -237,6 +242,7 @@ class Node:
         else:
             if now >= self._tick_at:
                 self._handle_tick(now)
+            self._handle_held_messages(now)
             self._update_routes(now)
             self._poll_learner(now)
             self._poll_roles(now)
@@ -290,6 +296,8 @@ class Node:
                     raise messages.PrematureMessageError
                 self._follower.receive_entries(message, now)
                 link.needs_packet |= link.head.is_newer_than(self._log.head)
+            case messages.VectorCopy():
+                self._vectors.receive_copy(link, message, self.roles.router.parent)
             case PeerState():
                 link.state = message
                 self.completion.finished_mask |= decode_mask(message.finished) & ~(1 << self.index)
@@ -309,6 +317,18 @@ class Node:
             case messages.Stripe():
                 self._files.receive_stripe(link, message, now)
                 self._fetch_key = None
+
+    def _handle_held_messages(self, now: float) -> None:
+        for link, message, release_message in self._vectors.iterate_ready_messages():
+            try:
+                self._handle_message(link, message, now)
+            except messages.PrematureMessageError:
+                continue
+            except ValueError as error:
+                self._emit(Log("invalid_message", f"worker {link.peer}: {error}", is_warning=True))
+            release_message()
+            self.links.mark_due([link])
+            self._follow_term(now)
 
     def _follow_term(self, now: float) -> None:
         """A process whose disk may be an old copy leads only a term that began after its start."""
@@ -338,6 +358,7 @@ class Node:
             self._log,
             self._verifier,
             self.links,
+            self._vectors,
             self._timeouts,
             self._checker,
             self._emit,
@@ -356,6 +377,7 @@ class Node:
         state = self.state
         self._progressed_at, self.waits.is_waiting = now, False
         self.discovery.clear_masks()
+        self._vectors.start_round(state.entry)
         if finding := self.voter.handle_head(self.membership):
             self.notices.announce_finding(state.entry.index, finding)
             self._emit(Log("lost_commits", finding, is_warning=True))

@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from gradmesh.protocol.consensus.log import ReplicatedLog
+from gradmesh.protocol.overlay.copies import VectorExchange
 from gradmesh.protocol.overlay.gossip import Gossip
 from gradmesh.protocol.overlay.links import Link, LinkTable
 from gradmesh.protocol.overlay.notices import NoticeBoard
@@ -29,6 +30,7 @@ class Outbox:
     gossip: Gossip
     notices: NoticeBoard
     replicator: Replicator
+    vectors: VectorExchange
     checker: SumChecker
     waits: WaitReport
     timeouts: Timeouts
@@ -36,7 +38,7 @@ class Outbox:
 
     @property
     def deadline(self) -> float:
-        return min(self.links.deadline, self.gossip.deadline)
+        return min(self.links.deadline, self.gossip.deadline, self.vectors.deadline)
 
     def send_packets(
         self,
@@ -56,6 +58,7 @@ class Outbox:
             self._offered = offered
             links.mark_due(links.live_links)
         self.replicator.select_source(router.parent, now, is_waiting=self.waits.is_waiting)
+        self.vectors.update_requests(now)
         links.probe_unacknowledged_links(now)
         for link in list(links.due_links):
             if link in links.live_links or (link.is_dialed and links.is_responsive(link.peer, now)):
@@ -72,10 +75,13 @@ class Outbox:
             state = replace(state, subtree=connected, lagging=lagging, is_pulling=True)
         elif link is self.replicator.source:
             state = replace(state, is_pulling=True)
+        if digests := self.vectors.list_missing_vectors(link):
+            state = replace(state, missing_vectors=digests)
         self.gossip.offer_term(link)
         link.offer_message("state", state, state)
         self.notices.offer_notices(link)
         if link.state.is_pulling and link in self.links.live_links:
-            self.replicator.offer_entries(link)
+            self.replicator.offer_entries(link, is_root=link.peer in roles.copy_receivers)
+        self.vectors.answer_requests(link)
         self.checker.offer_inputs(link)
         roles.offer_messages(link)

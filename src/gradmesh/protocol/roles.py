@@ -6,6 +6,7 @@ from collections.abc import Callable
 from gradmesh.protocol.consensus.certificates import Verifier
 from gradmesh.protocol.consensus.log import ReplicatedLog
 from gradmesh.protocol.consensus.terms import Election
+from gradmesh.protocol.overlay.copies import VectorExchange
 from gradmesh.protocol.overlay.links import Link, LinkTable
 from gradmesh.protocol.overlay.routes import Router
 from gradmesh.protocol.overlay.timeouts import Timeouts
@@ -28,6 +29,7 @@ from gradmesh.protocol.wire.messages import (
     ProposalInput,
     Submission,
 )
+from gradmesh.protocol.wire.vectors import Vector
 
 
 class TermRoles:
@@ -41,6 +43,7 @@ class TermRoles:
         log: ReplicatedLog,
         verifier: Verifier,
         links: LinkTable,
+        vectors: VectorExchange,
         timeouts: Timeouts,
         checker: SumChecker,
         emit: ActionSink,
@@ -50,21 +53,33 @@ class TermRoles:
         """`append_entry` is None unless this worker leads the term."""
         self._index = index
         self._links = links
+        self._vectors = vectors
         self.term, roster, network = context.term, context.roster, context.settings.network
-        self.router = Router(index, self.term, roster, context.present_mask, links)
+        self.router = Router(
+            index,
+            self.term,
+            roster,
+            context.present_mask,
+            links,
+            has_large_vectors=context.has_large_vectors,
+        )
         self._avoid_barred_workers(context)
         self.watchdog = Watchdog(index, election, self.router, timeouts, network, now)
         self.inbox = Inbox(index, verifier.signer, context, checker, emit, now)
         self.aggregator = Aggregator(self.inbox, self.router, emit)
         cosigners = roster.list_cosigners(self.term)
+        self.copy_receivers = cosigners if self.term and context.has_large_vectors else []
+        self._copied: Vector | None = None
         self._relay = ProposalRelay(cosigners, self.router, links)
         self.leader: Leader | None = None
         self.cosigner: Cosigner | None = None
         if append_entry:
-            self.leader = Leader(self.inbox, log, verifier, links, self.router, emit, append_entry)
+            self.leader = Leader(
+                self.inbox, log, verifier, links, self.router, vectors, emit, append_entry
+            )
             self.router.is_leading = True
         elif self.term and index in cosigners:
-            self.cosigner = Cosigner(index, context, log, verifier, links, emit)
+            self.cosigner = Cosigner(index, context, log, verifier, links, vectors, emit)
         # The workers that started the term count as connected while they dial their new parents.
         requests = election.certificate.view_changes if election.certified_term == self.term else ()
         self._dialing_mask = create_mask(item.index for item in requests) or context.present_mask
@@ -124,6 +139,8 @@ class TermRoles:
             self.leader.poll(subtree, start_deadline, now)
         else:
             self.aggregator.poll(subtree, now)
+        if self.copy_receivers:
+            self._copy_input()
         if self.cosigner:
             self.cosigner.poll(self.inbox.context)
 
@@ -135,6 +152,24 @@ class TermRoles:
         if self.cosigner:
             self.cosigner.offer_endorsement(link)
         self._relay.offer_messages(link)
+        if self._copied and link.peer in self.copy_receivers and link is self._find_link(link.peer):
+            self._vectors.offer_input(link, self._copied)
+
+    def _copy_input(self) -> None:
+        """Each input of the leader goes from its sender straight to the co-signers."""
+        vector = self.inbox.own_vector if self.leader else self.aggregator.root_vector
+        if vector is not self._copied:
+            self._copied = vector
+            self._links.mark_due(filter(None, map(self._find_link, self.copy_receivers)))
+            if vector and self.cosigner:
+                self._vectors.add_vector(vector)
+
+    def _find_link(self, peer: int) -> Link | None:
+        links = (
+            self._links.get_link(peer, is_dialed=is_dialed)
+            for is_dialed in (not self.leader, bool(self.leader))
+        )
+        return next((link for link in links if link in self._links.live_links), None)
 
     def _avoid_barred_workers(self, context: RoundContext) -> None:
         mask = context.clip_state.barred_mask & ~(1 << context.roster.get_leader(self.term))

@@ -74,6 +74,9 @@ class Link:
             self._outgoing.append((slot, message))
             self.is_needed |= not message.is_gossip
 
+    def discard_slot(self, slot: Hashable) -> None:
+        self._keys.pop(slot, None)
+
     def receive_packet(self, packet: Packet, now: float) -> tuple[list[Message], bool]:
         """Return the messages that are not outdated, and whether an own packet was lost."""
         if self._incarnation not in (None, packet.incarnation):

@@ -7,6 +7,7 @@ from functools import partial
 from gradmesh.chunks import MIN_CHUNK_BYTES
 from gradmesh.errors import GradmeshError
 from gradmesh.protocol.consensus.log import LogItem, ReplicatedLog, read_entry
+from gradmesh.protocol.overlay.copies import VectorExchange
 from gradmesh.protocol.overlay.links import Link, LinkTable
 from gradmesh.protocol.wire.actions import ActionSink, Compute
 from gradmesh.protocol.wire.entries import CheckpointId, Entry, EntryId
@@ -43,6 +44,7 @@ class Replicator:
         log: ReplicatedLog,
         store: Store,
         links: LinkTable,
+        vectors: VectorExchange,
         digests: Collection[bytes],
         get_base: Callable[[], CheckpointId | None],
         emit: ActionSink,
@@ -50,6 +52,7 @@ class Replicator:
         self._log = log
         self._store = store
         self._links = links
+        self._vectors = vectors
         self._digests = digests
         self._get_base = get_base
         self._emit = emit
@@ -83,8 +86,11 @@ class Replicator:
         if self.source is not previous:
             links.mark_due(filter(None, [previous, self.source]))
 
-    def offer_entries(self, link: Link) -> None:
+    def offer_entries(self, link: Link, *, is_root: bool) -> None:
+        """A peer that `is_root` computes the vector of each new entry itself."""
         log, peer_head = self._log, link.head
+        if (total := self._vectors.total) and peer_head == log.public_head and not is_root:
+            self._vectors.offer_copy(link, total, is_total=True)
         if not log.public_head.is_newer_than(peer_head) or link in self._reading_links:
             return
         if log.base.is_newer_than(peer_head):
@@ -92,7 +98,9 @@ class Replicator:
         elif link.get_key("entries") != peer_head:
             items = self._select_items(link)
             self._announced_indexes[link] = items[-1].id.index
-            if all(item.entry for item in items):
+            if entry := self._find_known_entry(link, items, is_root=is_root):
+                self._vectors.offer_detached(link, "entries", peer_head, Entries((entry,)))
+            elif all(item.entry for item in items):
                 self._send_entries(link, peer_head, try_read_entries(self._store, items))
             else:
                 self._reading_links.add(link)
@@ -102,6 +110,14 @@ class Replicator:
         elif self._announced_indexes.get(link) != log.public_head.index:
             # The answer reports the peer's head, which its next push would do too late.
             self._announced_indexes[link], link.needs_probe = log.public_head.index, True
+
+    def _find_known_entry(self, link: Link, items: list[LogItem], *, is_root: bool) -> Entry | None:
+        """Return the only item's entry, if the peer probably has its vector."""
+        entry = items[0].entry
+        if not (entry and entry.vector and entry.id == self._log.public_head):
+            return None
+        is_known = is_root or self._vectors.has_offered(link, entry.vector)
+        return entry if is_known and entry.header.parent == link.head else None
 
     def _select_items(self, link: Link) -> list[LogItem]:
         log, last_index = self._log, self._log.public_head.index

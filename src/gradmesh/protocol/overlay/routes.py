@@ -31,12 +31,20 @@ class Router:
     """
 
     def __init__(
-        self, index: int, term: int, roster: Roster, present_mask: int, links: LinkTable
+        self,
+        index: int,
+        term: int,
+        roster: Roster,
+        present_mask: int,
+        links: LinkTable,
+        *,
+        has_large_vectors: bool = False,
     ) -> None:
         self._index = index
         self._term = term
         self._roster = roster
         self._links = links
+        self._has_large_vectors = has_large_vectors
         self._ancestors = self._plan_ancestors(term, present_mask) if term else []
         self._search_order: Iterator[int] | None = None
         self._searched_peers: list[int] = []
@@ -44,8 +52,7 @@ class Router:
         self.suspects = absent - {roster.get_leader(term)}
         self._lost_at = -math.inf
         self._reroute_count = 0
-        is_cosigner = term > 0 and index in roster.list_cosigners(term)
-        self._role_peers = [roster.get_leader(term)] * is_cosigner
+        self._role_peers = self._list_role_peers(term, self._ancestors) if term else []
         self._upcoming_peers: list[int] = []
         self.is_leading = False
         self.parent: Link | None = None
@@ -97,7 +104,7 @@ class Router:
     def prepare_term(self, next_term: int, present_mask: int) -> None:
         """Dial ahead. That link hides a handshake, and carries view changes if the leader fails."""
         self._upcoming_peers = self._plan_ancestors(next_term, present_mask)[:1]
-        for peer in self._upcoming_peers:
+        for peer in self._upcoming_peers + self._list_role_peers(next_term, self._upcoming_peers):
             self._links.request_probe(self._links.get_link(peer))
 
     def list_kept_links(self) -> list[Link]:
@@ -112,11 +119,21 @@ class Router:
     def _is_settled(self) -> bool:
         return self.is_leading or not (self.parent is None or self.parent.peer in self.suspects)
 
+    def _list_role_peers(self, term: int, ancestors: list[int]) -> list[int]:
+        """A co-signer dials the leader. The leader's children copy large pushes to co-signers."""
+        leader, cosigners = self._roster.get_leader(term), self._roster.list_cosigners(term)
+        peers = [leader] * (self._index in cosigners)
+        if self._has_large_vectors and ancestors[:1] == [leader]:
+            peers += (i for i in cosigners if self._roster.membership.can_dial(self._index, i))
+        return peers
+
     def _plan_ancestors(self, term: int, present_mask: int) -> list[int]:
         if self._index not in self._roster.members:
             ancestors = [self._roster.get_leader(term)]
         else:
-            ancestors = TreePlan(self._roster, term, present_mask).list_ancestors(self._index)
+            ancestors = TreePlan(
+                self._roster, term, present_mask, self._has_large_vectors
+            ).list_ancestors(self._index)
         return [peer for peer in ancestors if self._roster.membership.can_dial(self._index, peer)]
 
     def _update_parent(self, now: float) -> None:

@@ -1,7 +1,8 @@
 """The planned spanning tree of a term. A child can always dial its parent.
 
 Each site is a tree whose head connects to the leader, or to the next site on the way there. So a
-site sends one sum and receives one entry in a round. The plan is only a preference: any worker
+site sends one sum and receives one entry in a round. A head is a co-signer where possible, so the
+total need not cross to its site. The plan is only a preference: any worker
 accepts any child, so workers may disagree about who is present.
 """
 
@@ -16,11 +17,20 @@ FAN_OUT = 24
 class TreePlan:
     """Workers outside `present_mask` get no children, if their site has a choice."""
 
-    def __init__(self, roster: Roster, term: int, present_mask: int) -> None:
+    def __init__(
+        self, roster: Roster, term: int, present_mask: int, has_large_vectors: bool = False
+    ) -> None:
         self._roster = roster
         self._term = term
         self._present_mask = present_mask
         self._leader = roster.get_leader(term)
+        self._cosigners = roster.list_cosigners(term)
+        is_local = not has_large_vectors or len(roster.site_orders) == 1
+        self._is_flat = is_local and len(roster.members) <= FAN_OUT + 1
+        # Co-signers repeat the leader's sum, so the leader's site sums itself first. Random checks
+        # do not suffice for a sum of most workers.
+        local_count = len(roster.site_orders[roster.members[self._leader].site])
+        self._has_local_head = bool(self._cosigners) and 2 * local_count <= len(roster.members)
         self._next_sites = self._find_next_sites()
 
     def list_ancestors(self, index: int) -> list[int]:
@@ -37,9 +47,11 @@ class TreePlan:
     def _find_parent(self, index: int) -> int:
         roster, site = self._roster, self._roster.members[index].site
         reaches_leader = roster.membership.can_dial(index, self._leader)
-        if reaches_leader and len(roster.members) <= FAN_OUT + 1:
+        if reaches_leader and self._is_flat:
             return self._leader
         parents, leaves = self._order_site(site)
+        if self._has_local_head and parents[:1] == [self._leader] and len(parents) > 1:
+            del parents[0]
         rank = (parents + leaves).index(index)
         if parents and rank and roster.membership.can_dial(index, parents[0]):
             return parents[_find_parent_rank(rank, len(parents + leaves)) % len(parents)]
@@ -58,7 +70,10 @@ class TreePlan:
         dialable = [i for i in order if members[i].is_dialable and i != self._leader]
         parents = [i for i in dialable if self._present_mask >> i & 1] or dialable
         offset = self._term % max(1, len(parents))
-        parents = head + parents[offset:] + parents[:offset]
+        parents = parents[offset:] + parents[:offset]
+        if root := next(([i] for i in parents if i in self._cosigners), None):
+            parents = root + [i for i in parents if [i] != root]
+        parents = head + parents
         return parents, sorted(set(order).difference(parents))
 
     def _find_next_sites(self) -> dict[str, str]:

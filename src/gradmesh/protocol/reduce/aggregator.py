@@ -20,6 +20,7 @@ from gradmesh.protocol.wire.entries import EntryId
 from gradmesh.protocol.wire.masks import create_mask
 from gradmesh.protocol.wire.messages import Submission
 from gradmesh.protocol.wire.pushes import Push
+from gradmesh.protocol.wire.vectors import Vector
 
 
 class Aggregator:
@@ -55,6 +56,17 @@ class Aggregator:
         self._round, self._revision = (link.peer, inbox.context.head), inbox.revision
         self._answered_mask, self._summed_at = inbox.answered_mask, now
         self._sum_pushes(inbox.list_pushes(link.peer, self._router.children), link.peer, now)
+
+    @property
+    def root_vector(self) -> Vector | None:
+        """That of its latest push in this round, if the leader is its parent."""
+        context, submission = self._inbox.context, self._submission
+        is_input = self._parent == context.roster.get_leader(context.term)
+        return (
+            submission.push.vector
+            if submission and is_input and submission.push.head == context.head
+            else None
+        )
 
     def offer_push(self, link: Link) -> None:
         """A narrow link must not queue the pushes of rounds that have ended."""

@@ -32,6 +32,10 @@ class RoundContext:
         return create_vector_layout(self.settings.tensors, self.parameter_count)
 
     @property
+    def has_large_vectors(self) -> bool:
+        return self.parameter_count >= self.settings.min_large_parameter_count
+
+    @property
     def is_reconfiguring(self) -> bool:
         """Whether the next entry is a configuration change."""
         return self.term // TERMS_PER_VERSION != self.head.term // TERMS_PER_VERSION

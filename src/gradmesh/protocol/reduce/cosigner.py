@@ -1,19 +1,34 @@
-"""A co-signer computes the leader's entry again from its inputs, and signs it if they are equal."""
+"""A co-signer computes the leader's entry again from its inputs, and signs it if they are equal.
 
+The inputs leave when the round closes, so it computes at the same time as the leader.
+"""
+
+from dataclasses import dataclass
 from functools import partial
 
 from gradmesh.protocol.consensus.certificates import Verifier, sign_header
 from gradmesh.protocol.consensus.log import ReplicatedLog
 from gradmesh.protocol.consensus.quorums import count_votes
+from gradmesh.protocol.overlay.copies import VectorExchange
 from gradmesh.protocol.overlay.links import Link, LinkTable
 from gradmesh.protocol.reduce.context import RoundContext
-from gradmesh.protocol.reduce.proposals import create_entry
+from gradmesh.protocol.reduce.proposals import ProposedEntry, create_entry
 from gradmesh.protocol.reduce.summaries import has_logged_averages
 from gradmesh.protocol.reduce.validity import list_current_votes, verify_push
 from gradmesh.protocol.wire.actions import ActionSink, Compute, Log
 from gradmesh.protocol.wire.entries import EntryId, SignedHeader
 from gradmesh.protocol.wire.messages import Endorsement, Proposal, ProposalInput
-from gradmesh.protocol.wire.pushes import Push
+from gradmesh.protocol.wire.pushes import Push, Vote
+from gradmesh.protocol.wire.vectors import merge_stripe_digests
+
+
+@dataclass(slots=True)
+class _Review:
+    """The round after `head`. `result` becomes its entry's ID, or the reason for a refusal."""
+
+    head: EntryId
+    votes: dict[int, Vote]
+    result: EntryId | str | None = None
 
 
 class Cosigner:
@@ -26,21 +41,23 @@ class Cosigner:
         log: ReplicatedLog,
         verifier: Verifier,
         links: LinkTable,
+        vectors: VectorExchange,
         emit: ActionSink,
     ) -> None:
         self._index = index
         self._log = log
         self._verifier = verifier
         self._links = links
+        self._vectors = vectors
         self._emit = emit
         self._link = self._reply_link = links.get_link(context.roster.get_leader(context.term))
         self._inherited_mask = context.present_mask
         self._proposal: Proposal | None = None
-        self._inputs: dict[int, Push] = {}
+        self._inputs: dict[int, ProposalInput] = {}
         self._input_head = EntryId()
         self._endorsement: Endorsement | None = None
         self._signed_index: int | None = None
-        self._is_reviewing = False
+        self._review: _Review | None = None
 
     def receive_message(
         self, link: Link, message: Proposal | ProposalInput, parent: Link | None
@@ -50,12 +67,16 @@ class Cosigner:
             return
         self._reply_link = link
         if isinstance(message, Proposal):
-            self._proposal = message
+            self._proposal, digests = message, message.header.header.stripe_digests
+            if digests and not (
+                self._review and self._review.head == self._log.head and self._review.result
+            ):
+                self._vectors.expect_vector(merge_stripe_digests(digests))
             return
         if message.head.is_newer_than(self._input_head):
             self._input_head, self._inputs = message.head, {}
         if message.head == self._input_head:
-            self._inputs[message.ordinal] = message.push
+            self._inputs[message.ordinal] = message
 
     def offer_endorsement(self, link: Link) -> None:
         if self._endorsement and link is self._reply_link:
@@ -64,43 +85,36 @@ class Cosigner:
     def poll(self, context: RoundContext) -> None:
         if context.head.term != context.term:
             self._inherited_mask = context.present_mask
-        proposal = self._proposal
-        if proposal is None or self._is_reviewing:
+        if self._input_head.is_newer_than(context.head):
             return
-        if self._endorsement and self._endorsement.digest == proposal.header.id.digest:
-            return
-        is_current = proposal.header.header.parent == self._input_head == context.head
-        ordinals = range(proposal.input_count)
-        if not (is_current and ordinals and all(map(self._inputs.__contains__, ordinals))):
-            return
-        self._proposal, pushes = None, [self._inputs.pop(ordinal) for ordinal in ordinals]
-        try:
-            self._check_decisions(proposal.header, pushes, context)
-        except ValueError as error:
-            self._refuse_entry(proposal.header, str(error))
-        else:
-            self._is_reviewing = True
-            run = partial(self._find_difference, proposal.header, pushes, context)
-            self._emit(Compute("vectors", run, partial(self._finish_review, proposal.header)))
-
-    def _check_decisions(
-        self, signed: SignedHeader, pushes: list[Push], context: RoundContext
-    ) -> None:
-        header, rosters = signed.header, self._verifier.rosters
-        is_successor = header.commits_parent and header.index > (self._signed_index or 0)
-        if self._signed_index is not None and not is_successor:
-            raise ValueError(f"it does not follow entry {self._signed_index} of this term")
-        votes = list_current_votes(context, pushes)
-        if not count_votes(votes, context.term, self._log, rosters).is_sufficient:
-            raise ValueError(f"the votes of workers {sorted(votes)} do not suffice")
-        if header.next_term and header.next_term not in context.roster.list_successor_terms(
-            context.term, self._inherited_mask
+        if self._input_head == context.head and not (
+            self._review and self._review.head == context.head
         ):
-            raise ValueError("its handover skips available leaders")
+            self._start_review(context)
+        elif self._inputs:
+            self._inputs = {}
+        proposal, review = self._proposal, self._review
+        if not (proposal and review and review.result):
+            return
+        if proposal.header.header.parent == review.head == context.head:
+            self._proposal = None
+            if not (self._endorsement and self._endorsement.digest == proposal.header.id.digest):
+                self._decide_proposal(proposal.header, review, context)
 
-    def _find_difference(
-        self, signed: SignedHeader, pushes: list[Push], context: RoundContext
-    ) -> str | None:
+    def _start_review(self, context: RoundContext) -> None:
+        first = self._inputs.get(0)
+        ordinals = range(first.input_count if first else 0)
+        if first and ordinals and all(map(self._inputs.__contains__, ordinals)):
+            pushes, self._inputs = [self._inputs[ordinal].push for ordinal in ordinals], {}
+            review = self._review = _Review(context.head, {})
+            run = partial(self._compute_entry, pushes, context, first.next_term)
+            self._emit(
+                Compute("vectors", run, partial(self._finish_review, review, pushes, context))
+            )
+
+    def _compute_entry(
+        self, pushes: list[Push], context: RoundContext, next_term: int | None
+    ) -> ProposedEntry | str:
         try:
             for push in pushes:
                 verify_push(push, self._link.peer, context, self._verifier.signer)
@@ -108,18 +122,53 @@ class Cosigner:
             return str(error)
         if len(pushes) > 1 and not has_logged_averages(pushes, context):
             return "its inputs lack the averages after the previous entry"
-        entry, _ = create_entry(pushes, context, signed.header.next_term)
-        return None if entry.id == signed.id else "its inputs give another result"
+        return create_entry(pushes, context, next_term)
 
-    def _finish_review(self, signed: SignedHeader, difference: str | None, _: float) -> None:
-        self._is_reviewing = False
-        if difference:
-            self._refuse_entry(signed, difference)
+    def _finish_review(
+        self,
+        review: _Review,
+        pushes: list[Push],
+        context: RoundContext,
+        result: ProposedEntry | str,
+        _: float,
+    ) -> None:
+        if isinstance(result, str):
+            review.result = result
             return
-        signature = sign_header(self._verifier.signer, signed)
-        self._signed_index = signed.id.index
-        self._endorsement = Endorsement(signed.id.digest, signature, self._index)
-        self._links.mark_due([self._reply_link])
+        review.votes, review.result = list_current_votes(context, pushes), result.entry.id
+        if context.has_large_vectors and result.total:
+            offset = context.head.index + 1 - self._log.head.index
+            for average in result.total.result.averages.values():
+                self._vectors.add_vector(average.vector, offset)
+            if self._log.head == context.head:
+                self._vectors.set_total(result.entry.vector)
+
+    def _decide_proposal(
+        self, signed: SignedHeader, review: _Review, context: RoundContext
+    ) -> None:
+        header, rosters = signed.header, self._verifier.rosters
+        is_successor = header.commits_parent and header.index > (self._signed_index or 0)
+        if self._signed_index is not None and not is_successor:
+            self._refuse_entry(
+                signed, f"it does not follow entry {self._signed_index} of this term"
+            )
+        elif isinstance(review.result, str):
+            self._refuse_entry(signed, review.result)
+        elif not count_votes(review.votes, context.term, self._log, rosters).is_sufficient:
+            self._refuse_entry(
+                signed, f"the votes of workers {sorted(review.votes)} do not suffice"
+            )
+        elif header.next_term and header.next_term not in context.roster.list_successor_terms(
+            context.term, self._inherited_mask
+        ):
+            self._refuse_entry(signed, "its handover skips available leaders")
+        elif review.result != signed.id:
+            self._refuse_entry(signed, "its inputs give another result")
+        else:
+            signature = sign_header(self._verifier.signer, signed)
+            self._signed_index = signed.id.index
+            self._endorsement = Endorsement(signed.id.digest, signature, self._index)
+            self._links.mark_due([self._reply_link])
 
     def _refuse_entry(self, signed: SignedHeader, reason: str) -> None:
         message = f"entry {signed.id.index} of leader {self._link.peer}: {reason}"

@@ -58,6 +58,10 @@ class Inbox:
         """When the latest answer arrived."""
         return self._arrivals[-1].time
 
+    @property
+    def own_vector(self) -> Vector | None:
+        return self._own[1]
+
     def start_round(self, context: RoundContext, now: float) -> None:
         self.context, self.started_at = context, now
         self.history.start_round(context)

@@ -10,6 +10,7 @@ from operator import and_
 from gradmesh.protocol.consensus.certificates import Verifier, sign_header
 from gradmesh.protocol.consensus.log import ReplicatedLog
 from gradmesh.protocol.consensus.quorums import count_votes
+from gradmesh.protocol.overlay.copies import VectorExchange
 from gradmesh.protocol.overlay.links import Link, LinkTable
 from gradmesh.protocol.overlay.routes import Router
 from gradmesh.protocol.reduce.context import RoundContext
@@ -36,6 +37,7 @@ _LATE_ROUND_COUNT = 4
 class _ClosedRound:
     context: RoundContext
     pushes: list[Push]
+    next_term: int | None
     result: ProposedEntry | None = None
     signatures: dict[int, bytes] = field(default_factory=dict)
 
@@ -56,6 +58,7 @@ class Leader:
         verifier: Verifier,
         links: LinkTable,
         router: Router,
+        vectors: VectorExchange,
         emit: ActionSink,
         append_entry: Callable[[ProposedEntry], None],
     ) -> None:
@@ -68,6 +71,7 @@ class Leader:
         context = self._first_context = inbox.context
         self._index = context.roster.get_leader(context.term)
         self._router = router
+        self._vectors = vectors
         self._cosigners = context.roster.list_cosigners(context.term)
         self._round_deadline = RoundDeadline(inbox, links)
         self._late_masks = deque([0], maxlen=_LATE_ROUND_COUNT)
@@ -114,10 +118,16 @@ class Leader:
         key = closed.context.term, closed.context.head
         for peer in (peer for peer, k in self._find_cosigner_links().items() if k is link):
             for ordinal, push in enumerate(closed.pushes):
-                message = ProposalInput(push, *key, ordinal, peer)
-                link.offer_message(("input", peer, ordinal), key, message)
+                if link.get_key(slot := ("input", peer, ordinal)) == key:
+                    continue
+                count = len(closed.pushes)
+                message = ProposalInput(push, *key, ordinal, peer, count, closed.next_term)
+                if closed.context.has_large_vectors and link.peer == peer:
+                    self._vectors.offer_detached(link, slot, key, message)
+                else:
+                    link.offer_message(slot, key, message)
             if closed.result:
-                proposal = Proposal(closed.result.entry.signed, len(closed.pushes), peer)
+                proposal = Proposal(closed.result.entry.signed, peer)
                 link.offer_message(("proposal", peer), key, proposal)
 
     def receive_endorsement(self, endorsement: Endorsement) -> None:
@@ -179,16 +189,16 @@ class Leader:
 
     def _close_round(self, votes: dict[int, Vote], subtree: Subtree, now: float) -> None:
         inbox, context = self._inbox, self._inbox.context
-        children = self._router.children
-        closed = self._closed = _ClosedRound(context, inbox.list_pushes(self._index, children))
         self.closed_at, self.deadline, self.wait_reason = now, math.inf, "gradients"
+        pushes = inbox.list_pushes(self._index, self._router.children)
+        closed = self._closed = _ClosedRound(context, pushes, self._select_next_term(votes))
         self._round_deadline.close_round(now)
         timely_mask = inbox.find_answered_workers(find_median_deadline(inbox, inbox.answered_mask))
         self._late_masks.append(subtree.connected_mask & ~timely_mask)
         if self._absent_mask:
             message = f"continuing without workers {list_indexes(self._absent_mask)}"
             self._emit(Log("start_timeout", message, is_warning=True))
-        run = partial(create_entry, closed.pushes, context, self._select_next_term(votes))
+        run = partial(create_entry, closed.pushes, context, closed.next_term)
         self._emit(Compute("vectors", run, partial(self._finish_entry, closed)))
         self._links.mark_due(self._find_cosigner_links().values())
 
@@ -210,6 +220,8 @@ class Leader:
     def _finish_entry(self, closed: _ClosedRound, result: ProposedEntry, _: float) -> None:
         if closed is self._closed:
             closed.result = result
+            if closed.context.has_large_vectors:
+                self._vectors.set_total(result.entry.vector)
             if result.total:
                 self._inbox.history.add_sum((), result.total.result)
             self._links.mark_due(self._find_cosigner_links().values())

@@ -9,11 +9,12 @@ from gradmesh.arrays import Buffer
 from gradmesh.chunks import MIN_CHUNK_BYTES, Chunks, encode_payload
 from gradmesh.decoding import create_checked_decoder
 from gradmesh.protocol.wire.entries import CheckpointId, Entry, EntryId, SignedHeader
-from gradmesh.protocol.wire.masks import PER_WORKER, EncodedMask, WorkerIndex
+from gradmesh.protocol.wire.masks import MAX_WORKER_COUNT, PER_WORKER, EncodedMask, WorkerIndex
 from gradmesh.protocol.wire.pushes import Push
 from gradmesh.protocol.wire.settings import Count
 from gradmesh.protocol.wire.signatures import Digest, Envelope, Signature
 from gradmesh.protocol.wire.status import WaitReason
+from gradmesh.protocol.wire.vectors import Vector
 
 MAX_HOP_COUNT = 16
 MAX_NOTICE_LENGTH = 1000
@@ -73,6 +74,7 @@ class PeerState(_Message, frozen=True, tag=0):
         recovering: The workers that have not caught up, while the job waits.
         reachable: The workers within 1, 2, ... hops, while the job waits.
         is_pulling: Whether it asks for the receiver's entries.
+        missing_vectors: The digests in the receiver's messages of which it asks for a copy.
     """
 
     term: Count
@@ -86,6 +88,7 @@ class PeerState(_Message, frozen=True, tag=0):
     recovering: EncodedMask = b""
     reachable: Annotated[tuple[EncodedMask, ...], Meta(max_length=MAX_HOP_COUNT)] = ()
     is_pulling: bool = False
+    missing_vectors: Annotated[tuple[Digest, ...], Meta(max_length=2 * MAX_WORKER_COUNT + 1)] = ()
 
 
 class Amendments(_Message, frozen=True, tag=1):
@@ -161,10 +164,9 @@ class Submission(_Message, frozen=True, tag=9):
 
 
 class Proposal(_Message, frozen=True, tag=10):
-    """Asks a co-signer to compute `header` from `input_count` `ProposalInput`s."""
+    """Asks a co-signer to sign `header`, if the `ProposalInput`s give that."""
 
     header: SignedHeader
-    input_count: Count
     cosigner: WorkerIndex
 
 
@@ -175,6 +177,8 @@ class ProposalInput(Submission, frozen=True, tag=11):
     head: EntryId
     ordinal: WorkerIndex
     cosigner: WorkerIndex
+    input_count: Count
+    next_term: Count | None
 
 
 class CheckInput(Submission, frozen=True, tag=20):
@@ -194,6 +198,22 @@ class Endorsement(_Message, frozen=True, tag=12):
     cosigner: WorkerIndex
 
 
+class VectorCopy(_Message, frozen=True, tag=13):
+    """A vector that a message in the round after entry `index` may name by its `digest`.
+
+    Without `vector`, it announces one. The receiver passes on one that `is_total` to its children.
+    """
+
+    digest: Digest
+    index: Count
+    vector: Vector | None = None
+    is_total: bool = False
+
+    @property
+    def vector_bytes(self) -> int:
+        return self.vector.byte_count if self.vector else 0
+
+
 Message = (
     PeerState
     | Amendments
@@ -209,6 +229,7 @@ Message = (
     | ProposalInput
     | CheckInput
     | Endorsement
+    | VectorCopy
 )
 
 

@@ -83,6 +83,7 @@ class ProtocolSettings(Struct, frozen=True, kw_only=True):
         rate_factors: The learning rate in equal parts of the schedule, as a fraction of the peak.
             Without any, repairs expect a linear decay.
         has_row_owners: Whether the learners apply `Step.owner_factors`.
+        min_large_parameter_count: From this size on, bytes cost more than hops and messages.
     """
 
     rounds: int
@@ -97,6 +98,7 @@ class ProtocolSettings(Struct, frozen=True, kw_only=True):
     max_total_age: int = 4
     rate_factors: tuple[float, ...] = ()
     has_row_owners: bool = False
+    min_large_parameter_count: int = 2**19
     seed: int = 0
     network: NetworkConfig = field(default_factory=NetworkConfig)
     tracking: TrackingConfig = field(default_factory=TrackingConfig)

@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 from gradmesh.arrays import BLOCK_SIZE, Buffer
 from gradmesh.protocol.wire.medians import WorkerMedians
 from gradmesh.protocol.wire.settings import MAX_TOTAL_SHIFT, Quantity
-from gradmesh.protocol.wire.signatures import compute_digest
+from gradmesh.protocol.wire.signatures import Digest, compute_digest
 
 # The sum of the largest job needs up to 12 bits more than one total.
 MAX_VECTOR_SHIFT = MAX_TOTAL_SHIFT + 12
@@ -73,6 +73,7 @@ class Vector(Struct, frozen=True, array_like=True, dict=True):
         usage: `Gradient.usage`. That of a sum is the bitwise OR of its inputs'.
         calibration: Attached in a few rounds of a defended job.
         tables: The rest, with an item for each sparse table.
+        reference: The digest of the vector that this empty one stands for in a message.
     """
 
     share: Buffer
@@ -80,6 +81,7 @@ class Vector(Struct, frozen=True, array_like=True, dict=True):
     usage: bytes = b""
     calibration: Calibration | None = None
     tables: tuple[Rows, ...] = ()
+    reference: Digest = b""
 
     @property
     def byte_count(self) -> int:
@@ -91,13 +93,21 @@ class Vector(Struct, frozen=True, array_like=True, dict=True):
     def stripe_digests(self) -> tuple[bytes, ...]:
         """The digest of all other fields, and that of each stripe of each share."""
         shapes = [(rows.row_count, rows.width, rows.gaps, len(rows.share)) for rows in self.tables]
-        metadata = self.shift, self.usage, self.calibration, len(self.share), shapes
+        metadata = self.shift, self.usage, self.calibration, len(self.share), shapes, self.reference
         stripes = (
             memoryview(share)[start : start + STRIPE_BYTES]
             for share in (self.share, *(rows.share for rows in self.tables))
             for start in range(0, len(share), STRIPE_BYTES)
         )
         return (compute_digest(msgpack.encode(metadata)), *map(compute_digest, stripes))
+
+    @cached_property
+    def digest(self) -> bytes:
+        return merge_stripe_digests(self.stripe_digests)
+
+
+def merge_stripe_digests(digests: tuple[bytes, ...]) -> bytes:
+    return compute_digest(b"".join(digests))
 
 
 def compute_stripe_digests(vector: Vector | None) -> tuple[bytes, ...]:

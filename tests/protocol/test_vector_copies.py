@@ -1,0 +1,97 @@
+"""Jobs whose vectors travel as copies, apart from the messages that use them."""
+
+from collections import Counter
+
+import pytest
+from msgspec.structs import replace
+
+from gradmesh.protocol import decode_packet
+from gradmesh.protocol.wire.messages import (
+    Entries,
+    PeerState,
+    Submission,
+    VectorCopy,
+    encode_packet,
+)
+from gradmesh.simulation.simulator import Simulator
+from gradmesh.simulation.weight_test import create_topology
+from tests.protocol.cluster import (
+    TOPOLOGIES,
+    assert_equal_weights,
+    create_settings,
+    create_simulator,
+    get_head_index,
+    run_simulator,
+    run_to_position,
+)
+
+SIX_SITES = create_topology([8] * 6)
+
+
+def create_large_settings(rounds=100, **network):
+    return replace(create_settings(rounds, **network), min_large_parameter_count=0)
+
+
+def record_messages(simulator):
+    def transmit(sender, receiver, is_request, payload):
+        records.extend((sender, receiver, m) for m in decode_packet(bytes(payload)).messages)
+        Simulator.transmit(simulator, sender, receiver, is_request, payload)
+
+    records, simulator.transmit = [], transmit
+    return records
+
+
+def get_vector(message):
+    if isinstance(message, Entries):
+        return message.entries[0].vector
+    return (
+        message.push.vector if isinstance(message, Submission) else getattr(message, "vector", None)
+    )
+
+
+@pytest.mark.parametrize("topology", TOPOLOGIES)
+def test_every_topology_gives_equal_weights(topology):
+    assert_equal_weights(run_simulator(topology, settings=create_large_settings(reroute_rounds=7)))
+
+
+@pytest.mark.parametrize("topology", ["flat", "six_sites", "neutral_zone"])
+def test_lost_and_duplicated_copies_change_no_weight(topology):
+    messages = {"loss_rate": 0.1, "duplicate_rate": 0.05}
+    assert_equal_weights(
+        run_simulator(topology, messages=messages, settings=create_large_settings())
+    )
+
+
+def test_each_site_sends_one_sum_to_each_root_and_no_total_crosses():
+    simulator = create_simulator(SIX_SITES, settings=create_large_settings())
+    run_to_position(simulator, 10)
+    records, first_index = record_messages(simulator), get_head_index(simulator)
+    run_to_position(simulator, 50)
+    round_count = get_head_index(simulator) - first_index
+    crossing = [(s, m) for s, r, m in records if s // 8 != r // 8 and get_vector(m)]
+    full = [(sender, message) for sender, message in crossing if get_vector(message).share]
+    assert not any(isinstance(m, Entries) or getattr(m, "is_total", False) for _, m in full)
+    # Seven roots, of which the site has one or two. The leader's site also sends the leader's push.
+    counts = sorted(count / round_count for count in Counter(s // 8 for s, _ in full).values())
+    assert counts[0] > 4.5 and counts[-2] < 6.5 and counts[-1] < 12.5
+    assert not [(s, r) for s, r, m in records if isinstance(m, PeerState) and m.missing_vectors]
+
+
+@pytest.mark.parametrize("is_announced", [False, True])
+def test_a_job_continues_if_only_requested_copies_arrive(is_announced):
+    def transmit(sender, receiver, is_request, payload):
+        packet = decode_packet(bytes(payload))
+        link = simulator.workers[sender].node.links.get_link(receiver, is_dialed=is_request)
+        packet.messages = tuple(
+            message
+            for message in packet.messages
+            if not isinstance(message, VectorCopy)
+            or message.digest in link.state.missing_vectors
+            or (is_announced and not message.vector)
+        )
+        Simulator.transmit(simulator, sender, receiver, is_request, encode_packet(packet))
+
+    simulator = create_simulator("six_sites", settings=create_large_settings())
+    simulator.transmit = transmit
+    simulator.run_until_finished()
+    assert_equal_weights(simulator)
