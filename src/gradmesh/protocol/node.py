@@ -392,6 +392,7 @@ class Node:
         if self.election.term == self.roles.term:
             self.roles.start_round(context, now)
             self._needs_routes |= bool(parent and parent.peer in self.roles.router.suspects)
+            self._needs_routes |= self.roles.router.restore_parent(state.entry.index, now)
         self._follow_term(now)
 
     def _observe_entry(self, header: Header, now: float) -> None:

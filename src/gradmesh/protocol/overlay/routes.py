@@ -5,8 +5,8 @@ takes any peer with a path that does not lead through itself, as in path-vector 
 """
 
 import math
-from collections.abc import Iterator
-from itertools import cycle, islice
+from collections.abc import Iterator, Sequence
+from itertools import cycle, islice, takewhile
 
 from gradmesh.protocol.consensus.roster import Roster
 from gradmesh.protocol.overlay.links import Link, LinkTable
@@ -48,11 +48,12 @@ class Router:
         self._ancestors = self._plan_ancestors(term, present_mask) if term else []
         self._search_order: Iterator[int] | None = None
         self._searched_peers: list[int] = []
+        self._restored_peers: set[int] = set()
         absent = {peer for peer in self._ancestors if present_mask and not present_mask >> peer & 1}
         self.suspects = absent - {roster.get_leader(term)}
         self._lost_at = -math.inf
         self._reroute_count = 0
-        self._role_peers = self._list_role_peers(term, self._ancestors) if term else []
+        self._cosigners = roster.list_cosigners(term) if term else []
         self._upcoming_peers: list[int] = []
         self.is_leading = False
         self.parent: Link | None = None
@@ -80,6 +81,24 @@ class Router:
                 self.subtree_mask |= (mask := decode_mask(link.state.subtree))
                 self.lagging_mask |= mask & decode_mask(link.state.lagging)
 
+    def restore_parent(self, head_index: int, now: float) -> bool:
+        """Return to a planned parent that has caught up. Call it between two rounds.
+
+        Each gets one such chance in a term, because its next failure costs a timeout.
+        """
+        for link in map(self._links.get_link, self._list_better_parents()):
+            is_current = link.state.term == self._term and link.head.index >= head_index - 2
+            if link not in self._links.live_links:
+                continue
+            # The answer reports its head, in time for the next entry or the one after that.
+            self._links.request_probe(link)
+            if is_current and self._get_path(link, now):
+                self._links.mark_due(filter(None, [self.parent, link]))
+                self._restored_peers.add(link.peer)
+                self.parent = link
+                return True
+        return False
+
     def mark_parent_due(self) -> None:
         self._links.mark_due(filter(None, [self.parent]))
 
@@ -104,12 +123,14 @@ class Router:
     def prepare_term(self, next_term: int, present_mask: int) -> None:
         """Dial ahead. That link hides a handshake, and carries view changes if the leader fails."""
         self._upcoming_peers = self._plan_ancestors(next_term, present_mask)[:1]
-        for peer in self._upcoming_peers + self._list_role_peers(next_term, self._upcoming_peers):
+        cosigners, parents = self._roster.list_cosigners(next_term), self._upcoming_peers
+        for peer in parents + self._list_role_peers(next_term, cosigners, parents):
             self._links.request_probe(self._links.get_link(peer))
 
     def list_kept_links(self) -> list[Link]:
         """Return the links whose failure this worker must notice."""
-        peers = self._role_peers + self._searched_peers
+        peers = self._list_role_peers(self._term, self._cosigners, (self.path or ())[:1])
+        peers += self._searched_peers + self._list_better_parents()
         if not self._is_settled:
             peers += self._ancestors + self._upcoming_peers
         peers += [peer for peer, link in self.children.items() if link.is_dialed]
@@ -119,11 +140,18 @@ class Router:
     def _is_settled(self) -> bool:
         return self.is_leading or not (self.parent is None or self.parent.peer in self.suspects)
 
-    def _list_role_peers(self, term: int, ancestors: list[int]) -> list[int]:
+    def _list_better_parents(self) -> list[int]:
+        parent = self.parent
+        peers = takewhile(lambda peer: parent and peer != parent.peer, self._ancestors)
+        return [i for i in peers if i not in self.suspects and i not in self._restored_peers]
+
+    def _list_role_peers(
+        self, term: int, cosigners: list[int], parents: Sequence[int]
+    ) -> list[int]:
         """A co-signer dials the leader. The leader's children copy large pushes to co-signers."""
-        leader, cosigners = self._roster.get_leader(term), self._roster.list_cosigners(term)
+        leader = self._roster.get_leader(term)
         peers = [leader] * (self._index in cosigners)
-        if self._has_large_vectors and ancestors[:1] == [leader]:
+        if self._has_large_vectors and leader in parents:
             peers += (i for i in cosigners if self._roster.membership.can_dial(self._index, i))
         return peers
 
@@ -131,9 +159,8 @@ class Router:
         if self._index not in self._roster.members:
             ancestors = [self._roster.get_leader(term)]
         else:
-            ancestors = TreePlan(
-                self._roster, term, present_mask, self._has_large_vectors
-            ).list_ancestors(self._index)
+            plan = TreePlan(self._roster, term, present_mask, self._has_large_vectors)
+            ancestors = plan.list_parents(self._index)
         return [peer for peer in ancestors if self._roster.membership.can_dial(self._index, peer)]
 
     def _update_parent(self, now: float) -> None:

@@ -44,6 +44,23 @@ class TreePlan:
             ancestors.append(index)
         return ancestors
 
+    def list_parents(self, index: int) -> list[int]:
+        """Return the ancestors, and after the head of its site the worker that replaces that.
+
+        Without one, all children of a failed head would send their pushes across sites.
+        """
+        ancestors, members = self.list_ancestors(index), self._roster.members
+        site = members[index].site
+        local = [i for i in ancestors if members[i].site == site and i != self._leader]
+        others = (i for i in self._order_site(site)[0] if i not in (self._leader, *local[-1:]))
+        deputy = next(others, index) if local and self._has_head(site) else index
+        if deputy != index and deputy not in ancestors:
+            ancestors.insert(len(local), deputy)
+        return ancestors
+
+    def _has_head(self, site: str) -> bool:
+        return self._has_local_head or site != self._roster.members[self._leader].site
+
     def _find_parent(self, index: int) -> int:
         roster, site = self._roster, self._roster.members[index].site
         reaches_leader = roster.membership.can_dial(index, self._leader)
