@@ -51,6 +51,7 @@ class Ledger(Struct, kw_only=True, dict=True):
     model_number: int = 0
     restored_model_number: int = 0
     max_total_age: int = 0
+    has_overlap: bool = False
     extension_rounds: int = 0
     repair_rounds: int = 0
     skipped_rounds: int = 0
@@ -89,6 +90,7 @@ class Ledger(Struct, kw_only=True, dict=True):
             min_model_number=max(
                 self.restored_model_number, self.model_number - self.max_total_age
             ),
+            has_overlap=self.has_overlap,
             cursors=self.model.accounts["cursor"],
             checkpoints=tuple(
                 PlannedCheckpoint(item.index, item.round, item.model.position, item.certified)

@@ -121,7 +121,8 @@ class _TransitionBuilder:
         max_age = settings.max_total_age
         if is_small_job(workers):
             max_age = self._has_slow_worker * max_age // 2
-        ledger.max_total_age = 0 if is_synchronous else max_age
+        ledger.has_overlap = settings.tracking.overlap and not ledger.needs_validation
+        ledger.max_total_age = (0 if is_synchronous else max_age) + ledger.has_overlap
         ledger.worker_bytes = workers.tobytes()
         self._plan_checkpoints()
         return Transition(ledger, self._update, tuple(self._events))

@@ -2,6 +2,8 @@
 
 Its cursor is the one in the plan. So rows whose total no entry has are read again, and no restart
 or failover skips rows or counts them twice.
+
+With overlap, it pushes a total of the previous model, and computes the next one meanwhile.
 """
 
 import math
@@ -18,7 +20,7 @@ from gradmesh.protocol.reduce.gradients import compute_contribution
 from gradmesh.protocol.reduce.validity import is_usable_total
 from gradmesh.protocol.wire.actions import Compute
 from gradmesh.protocol.wire.learning import GradientTask, Learner, ReferenceModel
-from gradmesh.protocol.wire.pushes import Contribution
+from gradmesh.protocol.wire.pushes import Contribution, Total
 from gradmesh.protocol.wire.settings import ProtocolSettings
 
 # A worker may compute for this much of a typical round longer than most workers do.
@@ -55,6 +57,7 @@ class Contributor:
         self._contributions: deque[Contribution] = deque(maxlen=2)
         self._step_durations: deque[float] = deque(maxlen=_DURATION_SAMPLE_COUNT)
         self._task_key: Hashable = None
+        self._task_model_number = 0
         self._retry_at = math.inf
         self._is_slow = False
         self.started_at, self.finished_at = math.inf, -math.inf
@@ -80,6 +83,10 @@ class Contributor:
         """Return whether to vote now, because no better total is expected within the round."""
         if not context.needs_totals or self._index not in context.roster.members:
             return True
+        if context.plan.has_overlap:
+            is_fresh = self._task_model_number >= context.plan.fresh_model_number
+            is_late = self.is_computing and not is_fresh
+            return self._is_slow or is_late or self._find_unapplied_total(context) is not None
         is_current = self._task_key == _create_task_key(context)
         return self._is_slow or is_current != self.is_computing
 
@@ -94,21 +101,43 @@ class Contributor:
             self.select_contribution(context),
             context.plan,
         )
+        unapplied = self._find_unapplied_total(context) if plan.has_overlap else None
+        if unapplied and unapplied.weight:
+            key = key, unapplied.next_step_index
         if key == self._task_key and usable and now < self._retry_at:
             return None
         reference = None
         if plan.needs_validation and plan.reference_index is not None:
             reference = self._find_reference(plan.reference_index)
         step_count, step_index = self._plan_step_count(pace), plan.get_cursor(self._index)
-        if self._is_slow and usable:
+        if (self._is_slow or unapplied) and usable:
             # This round will have that total before the new one is complete.
             step_index = usable.total.next_step_index
-        task = GradientTask(step_index, step_count, plan.position, plan.needs_validation, reference)
+        task = GradientTask(
+            step_index,
+            step_count,
+            plan.position,
+            plan.needs_validation,
+            reference,
+            is_ahead=bool(unapplied),
+        )
+        self._task_model_number = plan.model_number
         self._task_key, self.started_at, self.expected_seconds = key, now, None
         if self._step_durations and not plan.needs_validation:
             self.expected_seconds = statistics.median_high(self._step_durations) * step_count
         run = partial(compute_contribution, self._learner, task, self._index, context)
         return Compute("learner", run, partial(self._finish_gradient, task), step_count)
+
+    def _find_unapplied_total(self, context: RoundContext) -> Total | None:
+        """Return the round's total, unless an earlier entry has that one."""
+        contribution, plan = self.select_contribution(context), context.plan
+        if contribution is None:
+            return None
+        total = contribution.total
+        is_new = total.step_index == plan.get_cursor(self._index)
+        return (
+            total if (is_new if total.weight else total.model_number == plan.model_number) else None
+        )
 
     def _plan_step_count(self, pace: Pace) -> int:
         local_steps = self._settings.local_steps
@@ -133,6 +162,10 @@ class Contributor:
             self._retry_at = now + self._settings.network.liveness_timeout_seconds
         is_repeated = not result.total.weight and result in self._contributions
         if self._task_key is not None and not is_repeated:
+            latest = self._contributions[-1].total if self._contributions else None
+            if task.is_ahead and latest and latest.step_index == task.step_index:
+                # The round has missed the total before those two, which must remain.
+                self._contributions.pop()
             self._contributions.append(result)
 
 

@@ -86,7 +86,7 @@ class RoundDeadline:
             ):
                 return self._slack_from
             return self._reported_at + self._slack_seconds
-        is_fresh = plan.min_model_number == plan.model_number
+        is_fresh = plan.min_model_number == plan.fresh_model_number
         factor = _FRESH_DEADLINE_FACTOR if is_fresh else DEADLINE_FACTOR
         self._slack_from = scale_time(inbox, self._reported_at, factor)
         is_pause = missing_mask & context.present_mask & ~inbox.voted_mask

@@ -111,7 +111,9 @@ def _describe_sum(totals: dict[int, Total], result: RoundTotal, context: RoundCo
         contributors=encode_mask(create_mask(used)),
         weight=math.fsum(total.weight for total in used.values()),
         empty=encode_mask(create_mask(totals.keys() - used.keys())),
-        stale=encode_mask(create_mask(i for i in used if used[i].model_number < plan.model_number)),
+        stale=encode_mask(
+            create_mask(i for i in used if used[i].model_number < plan.fresh_model_number)
+        ),
         step_counts={i: n for i, n in step_counts.items() if n != context.settings.local_steps},
         clip_factors=dict(result.clip_factors),
         loss=statistics.median_low(losses),

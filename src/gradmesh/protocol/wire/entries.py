@@ -61,7 +61,7 @@ class RoundSum(Struct, frozen=True, omit_defaults=True):
     Attributes:
         contributors: The workers whose totals are in the sum.
         empty: The workers that reported a shard without rows.
-        stale: The contributors whose totals were computed at an earlier model.
+        stale: The contributors whose totals were late.
         weight: The sum of the totals' weights before clipping, which divides the vector.
         step_counts: The advance of each contributor's cursor, unless it is `local_steps`. It is 0
             for a total that an earlier entry has too.

@@ -31,6 +31,7 @@ class GradientTask:
         position: The number of steps of the schedule that the model has taken.
         needs_validation: Whether to evaluate the model, and `reference`, on the validation rows.
         has_zero_labels: Whether every row counts as having the label 0.
+        is_ahead: Whether one more step will precede the one that has the gradient.
     """
 
     step_index: int
@@ -39,6 +40,7 @@ class GradientTask:
     needs_validation: bool = False
     reference: ReferenceModel | None = None
     has_zero_labels: bool = False
+    is_ahead: bool = False
 
 
 @dataclass(frozen=True, slots=True)

@@ -32,6 +32,7 @@ class RoundPlan:
         position: The steps of the schedule that the model has taken. A repair sets it back.
         model_number: Rises with every step, restore and extension, and with no other entry.
         min_model_number: The oldest model whose totals the round may use.
+        has_overlap: Whether a total of the previous model is as good as one of this model.
         cursors: Each worker's number of consumed minibatches, by index. Later indexes have 0.
         needs_gradients: False once the model is final. Only no-ops follow then.
         needs_validation: Whether the workers evaluate the model on their validation rows.
@@ -50,6 +51,7 @@ class RoundPlan:
     min_model_number: int
     cursors: NDArray[np.int64]
     checkpoints: tuple[PlannedCheckpoint, ...]
+    has_overlap: bool = False
     needs_gradients: bool = True
     needs_validation: bool = False
     reference_index: int | None = None
@@ -57,6 +59,11 @@ class RoundPlan:
     required_mask: int = 0
     is_final: bool = False
     restored_indexes: Mapping[int, int] = field(default_factory=dict)
+
+    @property
+    def fresh_model_number(self) -> int:
+        """The oldest model whose totals are not late."""
+        return max(self.min_model_number, self.model_number - self.has_overlap)
 
     def create_summary(self, entry_index: int) -> PlanSummary:
         restored_index, has_result = (

@@ -38,6 +38,7 @@ class TrackingConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
     smoothing: Annotated[float, Meta(ge=0, lt=1)] = 0.9
     share_bits: Literal[4, 8, 16, 64] | None = None
     table_bits: Literal[4, 8, 16, 64] | None = None
+    overlap: bool = False
 
 
 class InfluenceConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):

@@ -1,0 +1,97 @@
+"""Jobs whose workers compute the next gradient during the exchange."""
+
+import dataclasses
+
+import msgspec
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from gradmesh.protocol import Gradient, LearnerState
+from gradmesh.simulation.faults import FaultPlan
+from gradmesh.simulation.scenario import Timing
+from gradmesh.simulation.simulator import Simulator
+from gradmesh.simulation.weight_test import create_topology, create_weight_test
+from tests.protocol.cluster import (
+    assert_equal_weights,
+    count_rounds,
+    create_settings,
+    create_simulator,
+    run_simulator,
+    run_to_position,
+)
+
+ROUNDS, WORKER_COUNT = 60, 4
+
+
+class CountingLearner:
+    """Its model counts how often each minibatch was applied, and ends with the number of steps.
+
+    The second half has the age of the model at which each of those gradients was computed.
+    """
+
+    def __init__(self, index):
+        self.index, self.model = index, np.zeros(2 * WORKER_COUNT * 4 * ROUNDS + 1)
+
+    def compute_gradient(self, task):
+        values, stop = np.zeros_like(self.model), task.step_index + task.step_count
+        counts, positions = values[:-1].reshape(2, WORKER_COUNT, -1)
+        counts[self.index, task.step_index : stop] = 1
+        positions[self.index, task.step_index : stop] = self.model[-1]
+        return Gradient(values, 1.0, stop)
+
+    def apply_step(self, step):
+        counts, positions = (
+            step.gradient[:-1].reshape(2, -1) / step.gradient[: len(self.model) // 2].max()
+        )
+        self.model[:-1] += np.concatenate([counts, counts * self.model[-1] - positions])
+        self.model[-1] += 1
+
+    def get_parameters(self):
+        return self.model
+
+    def save_state(self):
+        return LearnerState(self.model.copy())
+
+    def load_state(self, state):
+        self.model = state.parameters.copy()
+
+
+def create_overlap_settings(rounds=150, **fields):
+    settings = create_settings(rounds, reroute_rounds=20)
+    return replace(settings, tracking=replace(settings.tracking, overlap=True), **fields)
+
+
+@pytest.mark.parametrize("topology", ["single", "flat", "chain", "six_sites"])
+def test_every_topology_gives_equal_weights(topology):
+    assert_equal_weights(run_simulator(topology, settings=create_overlap_settings()))
+
+
+@pytest.mark.parametrize("has_faults", [False, True])
+def test_each_minibatch_counts_once_and_is_one_step_old(has_faults):
+    settings = create_overlap_settings(ROUNDS, max_total_age=0)
+    settings = replace(settings, tracking=replace(settings.tracking, share_bits=64))
+    kills = [
+        {"kind": "kill", "workers": [i], "start": 0.2 * i + 0.1, "end": 0.2 * i + 0.15}
+        for i in range(4)
+    ]
+    faults = msgspec.convert({"faults": kills * has_faults}, FaultPlan)
+    scenario = create_weight_test(settings, create_topology([2, 2]), faults=faults)
+    model = CountingLearner(0).model
+    simulator = Simulator(
+        dataclasses.replace(scenario, initial_model=model, create_learner=CountingLearner)
+    )
+    simulator.run_until_finished()
+    counts, ages = simulator.get_final_models()[0][:-1].reshape(2, WORKER_COUNT, -1).round(3)
+    for row in counts:
+        assert row.sum() >= 1.9 * ROUNDS and (row[: int(row.sum())] == 1).all()
+    assert set(ages[counts > 0]) == {0, 1} and np.median(ages[counts > 0]) == 1
+
+
+def test_a_round_takes_the_longer_of_the_gradient_and_the_exchange():
+    timing, counts = Timing(round_seconds=0.1, remote_latency_seconds=0.05, jitter=0), []
+    for settings in (create_settings(1000), create_overlap_settings(1000)):
+        simulator = create_simulator(create_topology([2, 2]), settings=settings, timing=timing)
+        run_to_position(simulator, 5)
+        counts.append(count_rounds(simulator, 10))
+    assert counts[0] <= 50 and counts[1] >= 90
