@@ -45,21 +45,20 @@ class TreePlan:
         return ancestors
 
     def list_parents(self, index: int) -> list[int]:
-        """Return the ancestors, and after the head of its site the worker that replaces that.
+        """Return the ancestors, and after each site's head the worker that replaces it.
 
-        Without one, all children of a failed head would send their pushes across sites.
+        Without that one, all children of a failed head would send their pushes across sites.
         """
-        ancestors, members = self.list_ancestors(index), self._roster.members
-        site = members[index].site
-        local = [i for i in ancestors if members[i].site == site and i != self._leader]
-        others = (i for i in self._order_site(site)[0] if i not in (self._leader, *local[-1:]))
-        deputy = next(others, index) if local and self._has_head(site) else index
-        if deputy != index and deputy not in ancestors:
-            ancestors.insert(len(local), deputy)
-        return ancestors
-
-    def _has_head(self, site: str) -> bool:
-        return self._has_local_head or site != self._roster.members[self._leader].site
+        members, parents = self._roster.members, list[int]()
+        ancestors = self.list_ancestors(index)
+        for site, group in itertools.groupby(ancestors[:-1], lambda i: members[i].site):
+            parents += group
+            if self._has_local_head or site != members[self._leader].site:
+                others = (
+                    i for i in self._order_site(site)[0] if i not in ancestors[-1:] + parents[-1:]
+                )
+                parents += (i for i in itertools.islice(others, 1) if i not in (index, *ancestors))
+        return parents + ancestors[-1:]
 
     def _find_parent(self, index: int) -> int:
         roster, site = self._roster, self._roster.members[index].site

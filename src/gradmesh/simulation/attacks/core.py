@@ -158,7 +158,7 @@ class AttackerCore(Node):
 
     def _forge_result(self, action: Compute[Any]) -> Compute[Any]:
         def finish(result: Any, now: float) -> None:
-            if isinstance(result, ProposedEntry):
+            if isinstance(result, ProposedEntry) and self.roles.leader:
                 result = result._replace(entry=self._entry_forger.forge_entry(result.entry))
             action.finish(result, now)
 
