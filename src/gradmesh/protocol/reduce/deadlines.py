@@ -97,11 +97,12 @@ class RoundDeadline:
         links, context, may_run = self._links, self._inbox.context, False
         for peer in list_indexes(mask):
             accepted, dialed = links.get_link(peer, is_dialed=False), links.get_link(peer)
-            is_silent = accepted.state.subtree and now >= accepted.heard_at + links.timeout_seconds
-            may_run |= links.is_responsive(peer, now) and not is_silent
-            leader = context.roster.get_leader(context.term)
-            if dialed.sent_at < self._slack_from and context.roster.membership.can_dial(
-                leader, peer
-            ):
+            can_probe = context.roster.membership.can_dial(
+                context.roster.get_leader(context.term), peer
+            )
+            is_closed = not (can_probe or accepted in links.live_links)
+            is_silent = is_closed or now >= accepted.heard_at + links.timeout_seconds
+            may_run |= links.is_responsive(peer, now) and not (accepted.state.subtree and is_silent)
+            if can_probe and dialed.sent_at < self._slack_from:
                 links.request_probe(dialed)
         return may_run
