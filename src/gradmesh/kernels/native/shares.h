@@ -255,10 +255,13 @@ INLINE void sum_blocks(Range blocks, Totals *totals, const Sum *sum, int width) 
         bool is_copy = present_count == 1 && first->numerator == sum->denominator &&
                        first->share.data[0] == output.data[0] && !has_shift && !output.shift;
         if (is_copy) {
-            ptrdiff_t source = cursors[present[0]], byte_count = width * output.data[0] / 8;
+            ptrdiff_t source = cursors[present[0]];
             output.data[1 + block] = first->share.data[1 + source];
             uint8_t *mantissas = get_mantissas(output, block, width);
-            memcpy(mantissas, get_mantissas(first->share, source, width), byte_count);
+            const uint8_t *data = get_mantissas(first->share, source, width);
+            /* A constant length saves a call. */
+            if (output.data[0] == 4) memcpy(mantissas, data, width / 2);
+            else memcpy(mantissas, data, width * output.data[0] / 8);
         } else {
             uint64_t fixed[BLOCK_SIZE], decoded[BLOCK_SIZE];
             double values[BLOCK_SIZE], unit = get_power_of_two(-FIXED_POINT_BITS - output.shift);

@@ -10,7 +10,7 @@
 #include "blocks.h"
 
 /* Starting a thread takes as long as a pass over about 2**17 values. */
-#define MIN_SPLIT_SIZE (1 << 22)
+#define MIN_SPLIT_SIZE (1 << 20)
 #define RANGE_COUNT 32
 /* Ranges of one-byte items then share no cache line. */
 #define RANGE_ALIGNMENT 64

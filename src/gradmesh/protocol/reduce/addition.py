@@ -3,7 +3,7 @@
 from collections.abc import Mapping, Sequence
 
 import numpy as np
-from msgspec.structs import replace
+from msgspec.structs import force_setattr, replace
 
 from gradmesh.kernels.hashing import MASK_64
 from gradmesh.kernels.shares import MAX_SHARE_VALUE, ShareSum, sum_shares
@@ -14,7 +14,7 @@ from gradmesh.protocol.reduce.blocks import (
     list_min_sum_bits,
 )
 from gradmesh.protocol.wire.pushes import CLIP_DENOMINATOR, Push
-from gradmesh.protocol.wire.vectors import Rows, Vector, encode_gaps
+from gradmesh.protocol.wire.vectors import Rows, Vector, create_rows
 
 INVERSE_DENOMINATOR = pow(CLIP_DENOMINATOR, -1, MASK_64 + 1)
 
@@ -37,8 +37,10 @@ def add_vectors(
     inherited = sum(n * push.rounding_checksum for n, push in zip(factors, pushes, strict=True))
     checksum = (inherited + sum(item.clip_checksum for item in sums)) * INVERSE_DENOMINATOR
     checksum += sum(item.rounding_checksum for item in sums)
-    tables = tuple(replace(t, share=item.share) for t, item in zip(tables, sums[1:], strict=True))
-    return replace(result, share=sums[0].share, tables=tables), checksum & MASK_64
+    for rows, item in zip(tables, sums[1:], strict=True):
+        # A new instance would decode its indexes again.
+        force_setattr(rows, "share", item.share)
+    return replace(result, share=sums[0].share), checksum & MASK_64
 
 
 def _merge_rows(tables: Sequence[Rows]) -> Rows:
@@ -47,7 +49,9 @@ def _merge_rows(tables: Sequence[Rows]) -> Rows:
     indexes.sort()
     is_first = np.ones(len(indexes), bool)
     np.not_equal(indexes[1:], indexes[:-1], out=is_first[1:])
-    return replace(tables[0], gaps=encode_gaps(indexes[is_first].astype(np.int64)), share=b"")
+    return create_rows(
+        tables[0].row_count, tables[0].width, indexes[is_first].astype(np.int64), b""
+    )
 
 
 def _sum_parts(

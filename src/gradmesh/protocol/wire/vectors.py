@@ -114,6 +114,12 @@ def compute_stripe_digests(vector: Vector | None) -> tuple[bytes, ...]:
     return vector.stripe_digests if vector else ()
 
 
+def create_rows(row_count: int, width: int, indexes: NDArray[np.int64], share: Buffer) -> Rows:
+    rows = Rows(row_count, width, encode_gaps(indexes), share)
+    rows.__dict__["indexes"] = indexes
+    return rows
+
+
 @cache
 def find_block_width(row_width: int) -> int:
     """Return the largest number of values that share an exponent without spanning two rows."""
@@ -122,9 +128,10 @@ def find_block_width(row_width: int) -> int:
 
 def encode_gaps(indexes: NDArray[np.int64]) -> bytes:
     """Return `Rows.gaps` for strictly ascending `indexes`."""
-    long_counts, remainders = np.divmod(np.diff(indexes, prepend=-1) - 1, _LONG_GAP)
-    if len(indexes) and long_counts.min() < 0:
+    gaps = np.diff(indexes, prepend=-1)
+    gaps -= 1
+    if len(gaps) and gaps.min() < 0:
         raise ValueError("the indexes of a table's rows must ascend strictly")
-    gaps = np.full(len(indexes) + long_counts.sum(), _LONG_GAP, np.uint8)
-    gaps[(long_counts + 1).cumsum() - 1] = remainders
-    return gaps.tobytes()
+    ordinals = np.flatnonzero(gaps >= _LONG_GAP)
+    counts, gaps[ordinals] = np.divmod(gaps[ordinals], _LONG_GAP)
+    return np.insert(gaps.astype(np.uint8), ordinals.repeat(counts), _LONG_GAP).tobytes()
