@@ -220,6 +220,9 @@ class Node:
                         self._handle_message(link, message, now)
                 except messages.PrematureMessageError:
                     is_premature = True
+                except ValueError:
+                    self._distrust_link(link)
+                    raise
                 finally:
                     self._follow_term(now)
         finally:
@@ -318,6 +321,11 @@ class Node:
                 self._files.receive_stripe(link, message, now)
                 self._fetch_key = None
 
+    def _distrust_link(self, link: Link) -> None:
+        """A parent that has sent an invalid message may never send a valid one."""
+        if link is self.roles.router.parent and self.election.roster.is_defended:
+            self._needs_routes |= self.roles.router.suspect_parent()
+
     def _handle_held_messages(self, now: float) -> None:
         for link, message, release_message in self._vectors.iterate_ready_messages():
             try:
@@ -325,6 +333,7 @@ class Node:
             except messages.PrematureMessageError:
                 continue
             except ValueError as error:
+                self._distrust_link(link)
                 self._emit(Log("invalid_message", f"worker {link.peer}: {error}", is_warning=True))
             release_message()
             self.links.mark_due([link])

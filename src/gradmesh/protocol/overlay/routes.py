@@ -141,7 +141,8 @@ class Router:
         return self.is_leading or not (self.parent is None or self.parent.peer in self.suspects)
 
     def _list_better_parents(self) -> list[int]:
-        parent = self.parent
+        """A change of parents can cost a worker one round, which only large vectors justify."""
+        parent = self.parent if self._has_large_vectors else None
         peers = takewhile(lambda peer: parent and peer != parent.peer, self._ancestors)
         return [i for i in peers if i not in self.suspects and i not in self._restored_peers]
 

@@ -15,7 +15,7 @@ from gradmesh.protocol.wire.entries import EntryId
 from gradmesh.protocol.wire.masks import create_mask
 from gradmesh.protocol.wire.pushes import Push, Vote
 from gradmesh.protocol.wire.signatures import Signer, sign_statement
-from gradmesh.protocol.wire.vectors import Vector
+from gradmesh.protocol.wire.vectors import Vector, release_packet
 
 _NO_VOTE = Vote(term=0, head=EntryId(), parent=0)
 
@@ -84,6 +84,8 @@ class Inbox:
 
     def receive_push(self, push: Push) -> None:
         if not push.mask & self._excluded_mask:
+            if push.vector and (vector := release_packet(push.vector)) is not push.vector:
+                push = replace(push, vector=vector)
             self._unverified[push.sender] = push
 
     def find_arrival(self, mask: int, count: int) -> _Arrival | None:

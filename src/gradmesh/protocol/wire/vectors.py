@@ -17,6 +17,7 @@ MAX_VECTOR_SHIFT = MAX_TOTAL_SHIFT + 12
 # The unit in which vectors and checkpoints are hashed, so that each can be verified by itself.
 STRIPE_BYTES = 2**22
 _LONG_GAP = 255
+_MAX_PADDING_BYTES = 2**16
 
 
 Shift = Annotated[int, Meta(ge=0, le=MAX_VECTOR_SHIFT)]
@@ -104,6 +105,14 @@ class Vector(Struct, frozen=True, array_like=True, dict=True):
     @cached_property
     def digest(self) -> bytes:
         return merge_stripe_digests(self.stripe_digests)
+
+
+def release_packet(vector: Vector) -> Vector:
+    """Return a copy if `vector` is a view of a much larger packet, which it would retain."""
+    packet_bytes = memoryview(memoryview(vector.share).obj).nbytes
+    if packet_bytes <= 2 * vector.byte_count + _MAX_PADDING_BYTES:
+        return vector
+    return msgpack.decode(msgpack.encode(vector), type=Vector)
 
 
 def merge_stripe_digests(digests: tuple[bytes, ...]) -> bytes:
