@@ -482,7 +482,7 @@ class Node:
             proposed_term = election.proposed_term
             election.check_path(router.path is not None or self._is_final, present_mask, now)
             if election.proposed_term and not proposed_term:
-                router.prepare_term(election.proposed_term, present_mask)
+                router.prepare_term(election.proposed_term, present_mask & ~(1 << election.leader))
             self._follow_term(now)
 
     def _poll_learner(self, now: float) -> None:

@@ -55,11 +55,15 @@ class TermRoles:
         self._links = links
         self._vectors = vectors
         self.term, roster, network = context.term, context.roster, context.settings.network
+        requests = election.certificate.view_changes if election.certified_term == self.term else ()
+        parent_mask = context.present_mask
+        if requests and context.head.term:
+            parent_mask &= ~(1 << verifier.rosters.get_leader(context.head.term))
         self.router = Router(
             index,
             self.term,
             roster,
-            context.present_mask,
+            parent_mask,
             links,
             has_large_vectors=context.has_large_vectors,
         )
@@ -81,7 +85,6 @@ class TermRoles:
         elif self.term and index in cosigners:
             self.cosigner = Cosigner(index, context, log, verifier, links, vectors, emit)
         # The workers that started the term count as connected while they dial their new parents.
-        requests = election.certificate.view_changes if election.certified_term == self.term else ()
         self._dialing_mask = create_mask(item.index for item in requests) or context.present_mask
         self._dialing_until = now + network.link_timeout_seconds
         self._dialing_limit = now + network.liveness_timeout_seconds

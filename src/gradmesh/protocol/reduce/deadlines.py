@@ -80,6 +80,10 @@ class RoundDeadline:
             absent_mask = plan.awaited_mask & context.present_mask & ~inbox.answered_mask
             if not (absent_mask := absent_mask & roster.mask):
                 return -math.inf
+            accepted = (self._links.get_link(i, is_dialed=False) for i in list_indexes(absent_mask))
+            is_lost = all(k.state.subtree and k not in self._links.live_links for k in accepted)
+            if is_lost and roster.attacker_count:
+                return -math.inf
             self._slack_from = scale_time(inbox, self._reported_at)
             if now < self._slack_from or not self._may_run(
                 absent_mask & ~subtree.connected_mask, now
