@@ -15,7 +15,7 @@ import statistics
 import sys
 from pathlib import Path
 
-from benchmarks.attacks.data import FRAUD_RATES, LONG_TASK, SMALL_TASKS
+from benchmarks.attacks.data import FRAUD_RATES, LONG_TASK, MODEL_KEYS, SMALL_TASKS
 from benchmarks.attacks.placement import PLACEMENTS
 from benchmarks.attacks.suite import GROUPS, list_cases
 from benchmarks.attacks.trials import WEIGHT_TEST, Trial, run_trials
@@ -32,7 +32,7 @@ def parse_arguments():
     parser.add_argument("--workers", nargs="+", type=int, default=[20])
     parser.add_argument("--data", nargs="+", choices=DATA_NAMES, default=[LONG_TASK])
     parser.add_argument("--placements", nargs="+", choices=PLACEMENTS)
-    parser.add_argument("--models", nargs="+", default=["logistic", "mlp"], help="or loop")
+    parser.add_argument("--models", nargs="+", choices=MODEL_KEYS, default=["logistic", "mlp"])
     parser.add_argument("--seeds", nargs="+", type=int, default=[21, 22, 23])
     parser.add_argument("--undefended", action="store_true")
     parser.add_argument("--processes", type=int, default=os.cpu_count())

@@ -21,7 +21,13 @@ from gradmesh.provisioning.preflight import check_job
 LONG_TASK = "long"
 LONG_TASK_ROUNDS = 256
 LOOP_MODEL = "loop"
-LOOP_TABLE = '[model]\nfactory = "benchmarks.attacks.loop_model:create_trainer"\nl2 = 5e-4\n'
+MODEL_KEYS = {
+    "logistic": 'kind = "logistic"',
+    "mlp": 'kind = "mlp"',
+    # On the long task, the clip folds both of its hidden layers.
+    "wide": 'kind = "mlp"\nhidden_sizes = [384, 128]',
+    LOOP_MODEL: 'factory = "benchmarks.attacks.loop_model:create_trainer"\nl2 = 5e-4',
+}
 HOLDOUT_ROW_COUNT = 100_000
 SOURCE_POSITIVE_RATE = 0.2
 DATA_SEED_OFFSET = 30
@@ -144,16 +150,28 @@ def sample_own_keys(row_count, index, generator):
     )
 
 
-SMALL_TASKS = {"separable": sample_separable_rows, "own_keys": sample_own_keys}
+def sample_rare_frauds(row_count, index, generator):
+    """A worker reads one fraud in ten rounds. Their mean is 1 in four of eight features."""
+    labels = generator.random(row_count) < 1e-4
+    columns = {f"value_{i}": generator.normal(labels * (i < 4)) for i in range(8)}
+    keys = np.char.add("key-", generator.zipf(1.5, row_count).clip(max=200).astype(str))
+    return pa.table(columns | {"key": keys, "label": labels})
+
+
+# Each has the rows of a shard, and those of a worker's holdout if there are 20 workers.
+SMALL_TASKS = {
+    "separable": (sample_separable_rows, 4000, 5000),
+    "own_keys": (sample_own_keys, 4000, 5000),
+    "rare": (sample_rare_frauds, 250_000, 100_000),
+}
 
 
 def write_small_task(directory, name, worker_count, seed):
     (directory / "shards").mkdir(parents=True)
-    generator, holdout_size = (
-        np.random.default_rng(DATA_SEED_OFFSET + seed),
-        HOLDOUT_ROW_COUNT // worker_count,
-    )
-    tables = [SMALL_TASKS[name](4000 + holdout_size, i, generator) for i in range(worker_count)]
+    generator = np.random.default_rng(DATA_SEED_OFFSET + seed)
+    sample_table, row_count, holdout_size = SMALL_TASKS[name]
+    holdout_size = 20 * holdout_size // worker_count
+    tables = [sample_table(row_count + holdout_size, i, generator) for i in range(worker_count)]
     for index, table in enumerate(tables):
         pq.write_table(table[holdout_size:], directory / "shards" / f"{index:04}.parquet")
     pq.write_table(
@@ -166,10 +184,11 @@ def format_job(name, worker_count, model, seed, has_early_stopping):
     return (
         "".join(f'[[sites]]\nname = "site-{site}"\nworkers = {size}\n' for site, size in sizes)
         + '[data]\nshards = "shards/*"\nholdout = "holdout.parquet"\n'
-        + (LOOP_TABLE if model == LOOP_MODEL else f'[model]\nkind = "{model}"\n')
+        + f"[model]\n{MODEL_KEYS[model]}\n"
         + "hidden_sizes = [64, 32]\n" * (name == LONG_TASK and model == "mlp")
         + f"[training]\nrounds = {count_rounds(name, worker_count)}\nseed = {seed}\n"
         + f"batch_size = {compute_batch_size(name, worker_count)}\n"
+        + "local_steps = 2\n" * (name == "rare")
         + "early_stopping = true\n" * has_early_stopping
     )
 

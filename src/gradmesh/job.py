@@ -62,6 +62,7 @@ class Job(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
         return ProtocolSettings(
             rounds=self.training.rounds,
             local_steps=self.training.min_local_steps,
+            batch_size=self.training.batch_size,
             validation_rounds=self.training.validation_rounds,
             validation_warmup_rounds=self.training.validation_warmup_rounds,
             has_unbounded_gradients=has_custom_loss or not self.data.standardize,

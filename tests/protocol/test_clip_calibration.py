@@ -57,17 +57,18 @@ def test_an_attack_stays_within_the_bound_if_the_model_fits_well(
     assert (reference.audit.clipped_workers, report.audit.clipped_workers) == ((), (4,))
 
 
-@pytest.mark.parametrize(
-    "unusual_fraction",
-    [
-        0.25,
-        pytest.param(
-            1.0, marks=pytest.mark.xfail(strict=True, reason="no statistic explains its gradient")
-        ),
-    ],
-)
-def test_an_honest_shard_with_unusual_frauds_keeps_its_weight(tmp_path, unusual_fraction):
-    assert simulate_job(write_job(tmp_path, 2, unusual_fraction)).audit.clipped_workers == ()
+def test_an_honest_shard_with_some_unusual_frauds_keeps_its_weight(tmp_path):
+    assert simulate_job(write_job(tmp_path, 2, 0.25)).audit.clipped_workers == ()
+
+
+@pytest.mark.parametrize(("allowances", "expected"), [("{}", (0,)), ("{0 = 4}", ())])
+def test_a_shard_with_only_unusual_frauds_is_named_unless_it_has_an_allowance(
+    tmp_path, allowances, expected
+):
+    """An attacker could have the same rows, so no rule can give it its weight by default."""
+    job_path = write_job(tmp_path, 2, 1.0)
+    job_path.write_text(f"{job_path.read_text()}[influence]\nallowances = {allowances}\n")
+    assert simulate_job(job_path).audit.clipped_workers == expected
 
 
 def test_an_mlp_that_fits_well_learns_the_frauds_that_only_one_shard_has(tmp_path):

@@ -5,6 +5,7 @@ import pytest
 
 from gradmesh.protocol import (
     Amendment,
+    Gradient,
     InfluenceConfig,
     Member,
     Membership,
@@ -13,7 +14,7 @@ from gradmesh.protocol import (
     TensorProfile,
 )
 from gradmesh.protocol.reduce.blocks import encode_vector
-from gradmesh.protocol.reduce.calibration import encode_calibration
+from gradmesh.protocol.reduce.calibration import create_calibration
 from gradmesh.protocol.reduce.clipping import ClipInput, compute_clip
 from tests.protocol.parents import create_context
 
@@ -33,16 +34,15 @@ def compute_factors(vectors, counts=(), zero_label=None, member=(), amendments=(
     members = [Member(0, "a", **dict(member)), *(Member(i, "a") for i in range(1, stops[-1] + 20))]
     membership = Membership([Site("a", ("a",))], members, lambda _: AMENDMENT)
     membership.apply_amendments(amendments)
-    calibration = None if zero_label is None else encode_calibration(1, zero_label, np.ones(SIZE))
-    encoded = [encode_vector(vector, 16) for vector in vectors]
     inputs = [
-        ClipInput(vector.share, 2**vector.shift, dict.fromkeys(range(start, stop), 1.0), LOSS)
-        for vector, start, stop in zip(encoded, [0, *stops], stops, strict=False)
+        ClipInput(encode_vector(vector, 16), dict.fromkeys(range(start, stop), 1.0), LOSS)
+        for vector, start, stop in zip(vectors, [0, *stops], stops, strict=False)
     ]
-    membership = membership.copy_version(membership.version)
-    context = create_context(
-        membership, ProtocolSettings(rounds=1, **settings), SIZE, calibration=calibration
-    )
+    job = membership.copy_version(membership.version), ProtocolSettings(rounds=1, **settings), SIZE
+    context = create_context(*job)
+    if zero_label is not None:
+        calibration = create_calibration(Gradient(zero_label, 0.0, 1), np.ones(SIZE), context)
+        context = create_context(*job, calibration=calibration)
     return compute_clip(inputs, context).factors
 
 
@@ -69,6 +69,14 @@ def test_a_push_of_usual_length_is_clipped_in_a_direction_that_others_hardly_use
     matrices[0] *= np.linalg.norm(matrices[1]) / np.linalg.norm(matrices[0])
     factor, *others = compute_factors(matrices.reshape(12, -1), tensors=(TensorProfile(32, 32),))
     assert factor < 0.6 and set(others) == {1} == set(compute_factors(matrices.reshape(12, -1)))
+
+
+def test_a_push_of_usual_length_is_clipped_in_a_tensor_that_others_hardly_use():
+    vectors = draw_vectors(12)
+    vectors[1:, :256] *= 100
+    vectors[0] *= np.linalg.norm(vectors[1]) / np.linalg.norm(vectors[0])
+    factor, *others = compute_factors(vectors, tensors=(TensorProfile(16, 16),) * 4)
+    assert factor < 0.6 and set(others) == {1} == set(compute_factors(vectors))
 
 
 def test_a_rare_key_counts_more_than_a_frequent_one():

@@ -6,13 +6,14 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from gradmesh.protocol import Vector
+from gradmesh.protocol import Gradient, Vector
 from gradmesh.protocol.reduce.blocks import decode_mean
-from gradmesh.protocol.reduce.calibration import encode_calibration
+from gradmesh.protocol.reduce.calibration import create_calibration
 from gradmesh.simulation.simulator import Simulator
 from gradmesh.simulation.weight_test import create_topology
 from gradmesh.training.config import TrainingConfig
 from tests.protocol.cluster import create_settings, create_simulator, list_events
+from tests.protocol.parents import CONTEXT, SIZE
 
 ROUND_COUNT, RATE = 20, 0.05
 
@@ -88,6 +89,6 @@ def test_an_injected_attack_scales_a_large_gradient():
 
 
 def test_the_calibration_has_a_large_zero_label_gradient():
-    calibration = encode_calibration(1, np.full(64, 1e7, np.float32), np.zeros(64, np.float32))
-    decoded = decode_mean(Vector(calibration.share, calibration.shift), 1, 64, np.float32)
-    np.testing.assert_allclose(decoded, 1e7, rtol=0.01)
+    calibration = create_calibration(Gradient(np.full(SIZE, 1e7), 0.0, 1), np.zeros(SIZE), CONTEXT)
+    decoded = decode_mean(Vector(calibration.share, calibration.shift), 1, SIZE, np.float32)
+    np.testing.assert_allclose(abs(decoded), 1e7, rtol=0.01)

@@ -77,8 +77,9 @@ def test_an_invalid_push_is_refused(message, lie):
 def test_a_sum_of_extreme_pushes_is_valid(liar_count, value):
     context, values = change_settings(CONTEXT, positive_rate=0.1), np.full(SIZE, float(value))
     short, pushes = encode_vector(values, 8), list_inputs(range(10), OTHER, context=context)
-    calibration = Calibration(1.0, short.share, short.shift, short.share)
-    vector = replace(encode_vector(values, 16), calibration=calibration)
+    vector = encode_vector(values, 16)
+    calibration = Calibration(1.0, vector.share, vector.shift, short.share)
+    vector = replace(vector, calibration=calibration)
     fields = {
         "checksum": sketch_vector(vector, SIZE).checksum,
         "digest": compute_vector_digest(vector),

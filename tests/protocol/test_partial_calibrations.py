@@ -7,12 +7,13 @@ import pytest
 from msgspec.structs import replace
 
 from gradmesh.protocol import Vector
-from gradmesh.protocol.reduce.blocks import decode_mean
-from gradmesh.protocol.reduce.calibration import encode_calibration, remove_sampling_error
+from gradmesh.protocol.reduce.blocks import decode_mean, encode_vector
+from gradmesh.protocol.reduce.calibration import merge_calibrations, remove_sampling_error
 from gradmesh.protocol.wire.medians import WorkerMedians
+from gradmesh.protocol.wire.vectors import Calibration
 from gradmesh.simulation.weight_test import QuadraticLearner, create_topology
 from tests.protocol.cluster import create_settings, create_simulator, find_leader, run_to_position
-from tests.protocol.parents import CONTEXT, create_context
+from tests.protocol.parents import CONTEXT, change_settings, create_context, list_inputs
 
 WORKER_COUNT = 20
 
@@ -44,28 +45,34 @@ def test_late_workers_do_not_raise_the_weight_of_an_attacker(monkeypatch):
 
 @pytest.mark.parametrize(
     ("late_count", "deviation", "change", "expected_change"),
-    [(0, 5, 0.5, 0.5), (5, 0, 0.5, 0.5), (5, 5, 0.5, 0), (5, 5, 20, 20), (11, 0, 0.5, None)],
-    ids=["complete", "equal_workers", "sampling_error", "large_change", "minority"],
+    [(0, 5, 0.5, 0.5), (5, 0, 0.5, 0.5), (5, 5, 0.5, 0), (5, 5, 20, 20)],
+    ids=["complete", "equal_workers", "sampling_error", "large_change"],
 )
 def test_a_calibration_follows_a_change_that_exceeds_its_sampling_error(
     late_count, deviation, change, expected_change
 ):
     """`deviation` is the distance of a typical worker's zero-label gradient from the mean."""
-    model, previous, gradient = np.zeros(2), np.array([4.0, 0]), np.array([4.0, change])
-    calibration = encode_calibration(WORKER_COUNT, previous, model)
+    previous, gradient = np.array([4.0, 0]), np.array([4.0, change])
+    calibration = Calibration(WORKER_COUNT, encode_vector(previous, 16).share, 0, b"")
     context = create_context(
         CONTEXT.roster.membership, CONTEXT.settings, 2, calibration=calibration
     )
     medians = WorkerMedians((gradient @ gradient + deviation**2,), 1, 0, 0)
-    partial = replace(
-        encode_calibration(WORKER_COUNT - late_count, gradient, model), medians=medians
+    partial = Calibration(
+        WORKER_COUNT - late_count, encode_vector(gradient, 16).share, 0, b"", medians
     )
 
     result = remove_sampling_error(partial, WORKER_COUNT, context)
 
-    if expected_change is None:
-        assert result is None
-    else:
-        np.testing.assert_allclose(
-            decode_mean(Vector(result.share), 1, 2, float), [4, expected_change], atol=0.05
-        )
+    np.testing.assert_allclose(
+        decode_mean(Vector(result.share), 1, 2, float), [4, expected_change], atol=0.05
+    )
+
+
+@pytest.mark.parametrize("attached_count", [9, 10])
+def test_a_calibration_needs_half_of_the_weight_but_no_particular_round(attached_count):
+    due = change_settings(CONTEXT, positive_rate=0.1)
+    later = create_context(CONTEXT.roster.membership, due.settings, calibration_position=0)
+    pushes = list_inputs(range(attached_count), 0, context=due)
+    pushes += list_inputs(range(attached_count, WORKER_COUNT), 0, context=later)
+    assert bool(merge_calibrations(pushes, later)) == (attached_count == 10)

@@ -77,6 +77,7 @@ class Manifest(Struct, frozen=True, kw_only=True):
             runs_all_rounds=self.runs_all_rounds,
             tensors=self.tensors,
             has_row_owners=bool(self.owned_buckets),
+            owned_rows=self.owned_buckets,
             tracking=self._resolve_tracking(),
             validation_tolerance=self._compute_validation_tolerance(),
             positive_rate=self.encoding.positive_rate,

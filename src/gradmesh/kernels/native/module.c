@@ -3,7 +3,7 @@
 #include <Python.h>
 
 #include "matrices.h"
-#include "bands.h"
+#include "folds.h"
 #include "shares.h"
 #include "steps.h"
 #include "threads.h"
@@ -13,7 +13,7 @@
 /* Below this size, taking the GIL back from a busy thread would cost more than the kernel. */
 #define MIN_RELEASE_SIZE (1 << 18)
 
-#define MAX_BUFFER_COUNT 6
+#define MAX_BUFFER_COUNT 8
 /* A sum keeps three words for each term on the stack. */
 #define MAX_TERM_COUNT 8192
 
@@ -329,21 +329,14 @@ BIND(multiply_matrices, "Fnfnfn") {
     Py_RETURN_NONE;
 }
 
-BIND(decode_floats, "Fbnniff") {
-    Vector output = vectors[0], offsets = vectors[2], scales = vectors[3], model = vectors[4];
+BIND(decode_range, "Fbnn") {
+    Vector output = vectors[0];
     double size = numbers[0], start = numbers[1];
-    REQUIRE(output.item_bytes == 4 && start >= 0 && start + output.size <= size && size < 0x1p48);
-    REQUIRE(model.item_bytes == 4 && model.size == output.size);
-    REQUIRE(scales.item_bytes == 4 && scales.size == offsets.size);
+    REQUIRE(output.item_bytes == 4 && start >= 0 && start + output.size <= size);
     Share share = create_share(vectors[1], size, BLOCK_SIZE, (Vector){0});
     if (!share.data) return NULL;
-    DotProducts products = decode_floats((void *)output.data, share, start, model);
-    for (ptrdiff_t i = 0; i < offsets.size; i++) {
-        int64_t offset = ((UnalignedInt64 *)offsets.data)[i];
-        REQUIRE(offset >= 0 && offset < output.size);
-        ((UnalignedFloat *)output.data)[offset] *= ((UnalignedFloat *)scales.data)[i];
-    }
-    return Py_BuildValue("dd", products.model, products.own);
+    RUN(output.size, decode_range((void *)output.data, share, start, output.size));
+    Py_RETURN_NONE;
 }
 
 /* Its count is 0 unless `values` has `count` matrices, whose rows fit the optional `basis`. */
@@ -368,6 +361,34 @@ BIND(add_band_products, "ffF") {
     const UnalignedFloat *basis = (void *)vectors[0].data;
     RUN(vectors[1].size, add_band_products((void *)vectors[2].data, stack, basis));
     Py_RETURN_NONE;
+}
+
+BIND(fold_rows, "FFfiiffn") {
+    Vector fold = vectors[0], energies = vectors[1], values = vectors[2];
+    Vector indexes = vectors[3], targets = vectors[4], scales = vectors[5], basis = vectors[6];
+    REQUIRE(numbers[0] >= 1 && numbers[0] < 0x1p48);
+    FoldedRows rows = {
+        (void *)values.data, (void *)scales.data, (void *)indexes.data, (void *)targets.data,
+        scales.size, numbers[0]
+    };
+    REQUIRE(fold.item_bytes == 4 && values.item_bytes == 4 && scales.item_bytes == 4);
+    REQUIRE(energies.item_bytes == 8 && energies.size == BAND_COUNT);
+    REQUIRE(!basis.data || basis.size == 2 * BASIS_SIZE * rows.width);
+    REQUIRE(indexes.size == rows.count && targets.size == rows.count);
+    REQUIRE(values.size / rows.width == rows.count);
+    for (ptrdiff_t row = 0, count = fold.size / rows.width; row < rows.count; row++) {
+        REQUIRE(rows.targets[row] >= 0 && rows.targets[row] < count);
+    }
+    RUN(values.size, fold_rows((void *)fold.data, (void *)energies.data, rows, (void *)basis.data));
+    Py_RETURN_NONE;
+}
+
+BIND(multiply_pair, "ff") {
+    float products[2];
+    REQUIRE(vectors[0].item_bytes == 4 && vectors[1].item_bytes == 4);
+    REQUIRE(vectors[0].size == vectors[1].size);
+    multiply_pair(products, (void *)vectors[0].data, (void *)vectors[1].data, vectors[0].size);
+    return Py_BuildValue("dd", products[0], products[1]);
 }
 
 BIND(sum_squares, "f") {
@@ -402,7 +423,9 @@ static PyMethodDef methods[] = {
     METHOD(split_rows),
     METHOD(multiply_matrices),
     METHOD(sum_squares),
-    METHOD(decode_floats),
+    METHOD(decode_range),
+    METHOD(fold_rows),
+    METHOD(multiply_pair),
     METHOD(find_basis),
     METHOD(add_band_products),
     {NULL},

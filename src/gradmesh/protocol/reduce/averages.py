@@ -9,9 +9,8 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from gradmesh.kernels.bands import Doubles, decode_floats
-from gradmesh.kernels.shares import FIXED_POINT_SCALE
-from gradmesh.protocol.reduce.blocks import encode_vector
+from gradmesh.kernels.folds import Doubles
+from gradmesh.protocol.reduce.blocks import decode_mean, encode_vector
 from gradmesh.protocol.reduce.metric import Folds
 from gradmesh.protocol.wire.pushes import Average
 
@@ -23,6 +22,7 @@ class AverageUpdate:
     """One round's update of the averages of all inputs.
 
     Attributes:
+        rates: The weight of each push in its average.
         losses: The next averages of the training losses.
         decayed: The next averages if nothing of the pushes is applied.
     """
@@ -33,22 +33,20 @@ class AverageUpdate:
         pushes: Folds,
         weights: Doubles,
         losses: Doubles,
-        smoothing: float,
+        min_rate: float,
     ) -> None:
         self._weights = weights.tolist()
         self._counts = [1 + (average.push_count if average else 0) for average in averages]
         # The first push is its own average, so a child gains nothing by changing its parent.
-        rates = np.maximum(1 / np.array(self._counts), 1 - smoothing)
+        self.rates = rates = np.maximum(1 / np.array(self._counts), min_rate)
         self._increments, self.losses = pushes.scale_rows(rates), rates * losses
         previous, decays = Folds(*map(np.zeros_like, pushes)), 1 - rates
         for row, average in enumerate(averages):
             if average:
-                decode_floats(previous.values[row], average.vector.share)
-                previous.values[row] *= 2**average.vector.shift / FIXED_POINT_SCALE
-                previous.growths[row], previous.min_energies[row] = (
-                    average.growth,
-                    average.min_energies,
-                )
+                size = previous.values.shape[1]
+                previous.values[row] = decode_mean(average.vector, 1, size, np.float32)
+                previous.growths[row] = average.growth
+                previous.min_energies[row] = average.min_energies
                 self.losses[row] += decays[row] * average.loss
                 # The radius of a sum falls when it loses workers.
                 decays[row] *= min(1, self._weights[row] / average.weight)

@@ -108,23 +108,12 @@ def decode_mean(
 
 def decode_rows(vector: Vector, weight: float, dtype: DTypeLike) -> tuple[TableRows, ...]:
     """Return the tables, as `decode_mean` does the dense part."""
-    tables = []
-    for rows in vector.tables:
-        blocks = Blocks(
-            rows.share, len(rows.indexes) * rows.width, rows.block_width, None, vector.shift
-        )
-        values = decode_values(blocks, weight, dtype).reshape(-1, rows.width)
-        tables.append(TableRows(rows.indexes, values))
-    return tuple(tables)
+    return tuple(decode_table(rows, vector.shift, weight, dtype) for rows in vector.tables)
 
 
-def expand_vector(vector: Vector, layout: VectorLayout) -> Vector:
-    """Return a vector without tables. Its cost is in proportion to the whole model."""
-    if not vector.tables:
-        return vector
-    dense = decode_mean(vector, 1, layout.parameter_count, np.float32)
-    values = layout.join_values(dense, decode_rows(vector, 1, np.float32))
-    return encode_vector(values, SMALL_PART_BITS)
+def decode_table(rows: Rows, shift: int, weight: float, dtype: DTypeLike) -> TableRows:
+    blocks = Blocks(rows.share, len(rows.indexes) * rows.width, rows.block_width, None, shift)
+    return TableRows(rows.indexes, decode_values(blocks, weight, dtype).reshape(-1, rows.width))
 
 
 def list_blocks(vector: Vector, parameter_count: int) -> list[Blocks]:

@@ -1,4 +1,4 @@
-"""The zero-label gradient and the copy of the model, which the clip gets through the log.
+"""The fold of the zero-label gradient and a copy of the model, which the clip gets from the log.
 
 The former tells the clip which direction and length an unusual label rate explains. Gradients alone
 cannot: the others' sum opposes a hotspot and an attacker alike. Workers attach both to the push of
@@ -6,28 +6,34 @@ a round in which they are due, and parents average them with a clip.
 """
 
 import math
+from collections import defaultdict
 from collections.abc import Sequence
 from dataclasses import replace
 
 import msgspec
 import numpy as np
 
-from gradmesh.arrays import FloatVector
+from gradmesh.arrays import Buffer, FloatVector
 from gradmesh.kernels.matrices import sum_squares
 from gradmesh.protocol.reduce.blocks import (
+    MIN_LARGE_SIZE,
     check_share,
     decode_mean,
+    encode_parts,
     encode_vector,
     sketch_vector,
 )
 from gradmesh.protocol.reduce.clipping import ClipInput, compute_clip, create_clip_input
 from gradmesh.protocol.reduce.context import RoundContext
-from gradmesh.protocol.reduce.metric import compute_medians, compute_products, fold_shares
+from gradmesh.protocol.reduce.fold_layout import FoldLayout, get_fold_layout
+from gradmesh.protocol.reduce.folding import Fold, fold_vectors
+from gradmesh.protocol.reduce.metric import compute_medians
+from gradmesh.protocol.wire.learning import Gradient
 from gradmesh.protocol.wire.pushes import Push
 from gradmesh.protocol.wire.settings import MAX_GRADIENT_VALUE
 from gradmesh.protocol.wire.vectors import Calibration, Vector
 
-_BITS = 8
+_FOLD_BITS = 16
 # A new model changes fastest, so the interval doubles from the first value to the second.
 _MIN_INTERVAL_ROUNDS, _MAX_INTERVAL_ROUNDS = 4, 32
 
@@ -41,81 +47,115 @@ def needs_calibration(context: RoundContext) -> bool:
     return not previous <= context.plan.position < previous + interval
 
 
-def encode_calibration(weight: float, gradient: FloatVector, model: FloatVector) -> Calibration:
-    """A value of `model` beyond the range of a share, such as an infinite mask, counts as 0."""
-    vector = encode_vector(gradient, _BITS)
-    model_vector = encode_vector(np.where(np.abs(model) < MAX_GRADIENT_VALUE, model, 0), _BITS)
-    return Calibration(weight, vector.share, vector.shift, model_vector.share)
+def create_calibration(
+    gradient: Gradient, model: FloatVector, context: RoundContext
+) -> Calibration:
+    """`gradient` is that for the label 0. An infinite or huge value of `model` counts as 0."""
+    assert gradient.values is not None
+    layout, tables = get_fold_layout(context), context.layout.tables
+    bits = [_FOLD_BITS] * (1 + len(tables))
+    encoded = encode_parts(gradient.values, gradient.tables, context.layout, bits)
+    (fold,) = fold_vectors([encoded], [None], layout)
+    parts = [model[part].copy() for part in context.layout.dense_slices]
+    for values, part in zip(parts, context.layout.dense_slices, strict=True):
+        for buffer in gradient.buffer_slices:
+            values[max(0, buffer.start - part.start) : max(0, buffer.stop - part.start)] = 0
+    for segment in (part.segment for part in layout.parts):
+        if segment.table_number is not None:
+            parts.append(tables[segment.table_number].view_rows(model)[segment.frequent_rows])
+    values = np.concatenate(parts, axis=None)
+    values[~(np.abs(values) < MAX_GRADIENT_VALUE)] = 0
+    vector = encode_vector(fold.values, _FOLD_BITS)
+    return Calibration(float(gradient.weight), vector.share, vector.shift, _encode_model(values))
 
 
-def check_calibration(calibration: Calibration, max_weight: float, parameter_count: int) -> None:
+def check_calibration(calibration: Calibration, max_weight: float, layout: FoldLayout) -> None:
     if not 0 < calibration.weight <= max_weight:
         raise ValueError(f"a calibration has the weight {calibration.weight:g} of {max_weight:g}")
-    for share in (calibration.share, calibration.model_share):
-        check_share(share, parameter_count, (_BITS,))
-        sketch_vector(Vector(share), parameter_count)
+    for share, size, bits in (
+        (calibration.share, layout.size, _FOLD_BITS),
+        (calibration.model_share, layout.model_size, _select_model_bits(layout.model_size)),
+    ):
+        check_share(share, size, (bits,))
+        sketch_vector(Vector(share), size)
 
 
 def merge_calibrations(pushes: Sequence[Push], context: RoundContext) -> Calibration | None:
-    """Return the clipped mean of the calibrations in `pushes`, if the round needs one."""
+    """Return the clipped mean of the calibrations in `pushes`, if half of the weight has one.
+
+    So a total may be computed a round before it is summed, and attackers cannot start one.
+    """
     pairs = [(p, p.vector.calibration) for p in pushes if p.vector and p.vector.calibration]
-    if not (pairs and needs_calibration(context)):
+    max_weight = math.fsum(weight for push in pushes for weight in push.weights.values())
+    weight = min(math.fsum(part.weight for _, part in pairs), max_weight)
+    if not (pairs and 2 * weight >= max_weight and context.roster.is_defended):
         return None
-    parts, count = [part for _, part in pairs], context.parameter_count
+    parts, layout = [part for _, part in pairs], get_fold_layout(context)
     # The job's medians do not describe zero-label gradients.
     state = msgspec.structs.replace(context.clip_state, medians=None)
-    inputs = [_create_input(*pair) for pair in pairs]
+    inputs = [_create_input(*pair, layout) for pair in pairs]
     factors, medians, _ = compute_clip(inputs, replace(context, clip_state=state))
-    models = [Vector(part.model_share) for part in parts]
-    lengths = [math.sqrt(sum_squares(decode_mean(item, 1, count, np.float32))) for item in models]
-    weights = [part.weight for part in parts]
-    (max_length,) = compute_medians(np.array([lengths]), np.array(weights)).tolist()
-    weight = min(math.fsum(weights), math.fsum(w for push in pushes for w in push.weights.values()))
-    gradient, model = np.zeros((2, count), np.float32)
-    for part, factor, item, length in zip(parts, factors, models, lengths, strict=True):
-        divisor = weight / part.weight
-        gradient += factor * decode_mean(Vector(part.share, part.shift), divisor, count, np.float32)
-        model += max_length / (length or 1) * decode_mean(item, divisor, count, np.float32)
-    return msgspec.structs.replace(encode_calibration(weight, gradient, model), medians=medians)
+    gradient = np.zeros(layout.size, np.float32)
+    for part, factor in zip(parts, factors, strict=True):
+        gradient += factor * part.weight / weight * _decode_gradient(part, layout)
+    vector, model_share = encode_vector(gradient, _FOLD_BITS), _merge_models(parts, layout)
+    return Calibration(weight, vector.share, vector.shift, model_share, medians)
 
 
 def remove_sampling_error(
     calibration: Calibration, weight: float, context: RoundContext
-) -> Calibration | None:
-    """Return the job's calibration, which needs half of the `weight` of the round's totals.
+) -> Calibration:
+    """Return the job's calibration. `weight` is that of the round's totals.
 
     Without the late workers, the mean has a sampling error, which would lengthen every radius. So
     it replaces the previous gradient only as far as their distance exceeds that error.
     """
-    if 2 * calibration.weight < weight:
-        return None
-    previous, count = context.clip_state.calibration, context.parameter_count
+    previous, layout = context.clip_state.calibration, get_fold_layout(context)
     if not (previous and calibration.medians and calibration.weight < weight):
         return calibration
-    gradient, old = (
-        decode_mean(Vector(c.share, c.shift), 1, count, np.float32) for c in (calibration, previous)
-    )
-    change = gradient - old
-    variance = math.fsum(calibration.medians.energies) - _compute_energy(gradient, context)
+    gradient = _decode_gradient(calibration, layout)
+    change = gradient - _decode_gradient(previous, layout)
+    variance = math.fsum(calibration.medians.energies) - sum_squares(gradient)
     squared_error = max(0.0, variance) * (1 / calibration.weight - 1 / weight)
-    if squared_distance := _compute_energy(change, context):
+    if squared_distance := sum_squares(change):
         gradient -= change * min(1.0, squared_error / squared_distance)
-    vector = encode_vector(gradient, _BITS)
+    vector = encode_vector(gradient, _FOLD_BITS)
     return msgspec.structs.replace(calibration, share=vector.share, shift=vector.shift)
 
 
-def _create_input(push: Push, calibration: Calibration) -> ClipInput:
+def _create_input(push: Push, calibration: Calibration, layout: FoldLayout) -> ClipInput:
     """The mean stands for all workers of `push`."""
-    unit = 2**calibration.shift * math.fsum(push.weights.values())
+    values = _decode_gradient(calibration, layout) * math.fsum(push.weights.values())
+    fold = Fold(values.astype(np.float32), 0.0, np.zeros(layout.band_count), 0.0)
     item = create_clip_input(push)
-    return item._replace(
-        share=calibration.share, unit=unit, medians=calibration.medians, average=None, lengths=()
-    )
+    return item._replace(vector=fold, medians=calibration.medians, average=None, lengths=())
 
 
-def _compute_energy(values: FloatVector, context: RoundContext) -> float:
-    """Return the squared length of `values`, in the unit of `WorkerMedians.energies`."""
-    vector, layout = encode_vector(values, _BITS), (context.settings.tensors, len(values))
-    folds, bases, _ = fold_shares([vector.share], [2.0**vector.shift], *layout)
-    products = compute_products(folds, bases, np.ones(1), np.ones(1), *layout)
-    return math.fsum(products.median_energies.tolist())
+def _decode_gradient(calibration: Calibration, layout: FoldLayout) -> FloatVector:
+    return decode_mean(Vector(calibration.share, calibration.shift), 1, layout.size, np.float32)
+
+
+def _merge_models(parts: Sequence[Calibration], layout: FoldLayout) -> Buffer:
+    """Return their mean, with each scaled to the median length. Usually all are equal."""
+    weights: defaultdict[bytes, float] = defaultdict(float)
+    for part in parts:
+        weights[bytes(part.model_share)] += part.weight
+    if len(weights) == 1:
+        return parts[0].model_share
+    size, total_weight = layout.model_size, math.fsum(weights.values())
+    lengths = [math.sqrt(sum_squares(decode_mean(Vector(s), 1, size, np.float32))) for s in weights]
+    (median,) = compute_medians(np.array([lengths]), np.array(list(weights.values()))).tolist()
+    model = np.zeros(size, np.float32)
+    for (share, weight), length in zip(weights.items(), lengths, strict=True):
+        factor = weight / total_weight * median / (length or 1)
+        model += factor * decode_mean(Vector(share), 1, size, np.float32)
+    return _encode_model(model)
+
+
+def _encode_model(values: FloatVector) -> Buffer:
+    return encode_vector(values, _select_model_bits(len(values))).share
+
+
+def _select_model_bits(size: int) -> int:
+    """The rounding errors of many values cancel in a product with a push."""
+    return 4 if size >= MIN_LARGE_SIZE else 8

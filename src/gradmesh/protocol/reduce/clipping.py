@@ -17,20 +17,24 @@ from typing import NamedTuple
 
 import numpy as np
 
-from gradmesh.arrays import Buffer
-from gradmesh.kernels.bands import Doubles
+from gradmesh.kernels.folds import Doubles
 from gradmesh.protocol.consensus.roster import Roster
 from gradmesh.protocol.reduce.averages import AverageUpdate
+from gradmesh.protocol.reduce.blocks import decode_mean
 from gradmesh.protocol.reduce.context import RoundContext
+from gradmesh.protocol.reduce.fold_layout import get_fold_layout
+from gradmesh.protocol.reduce.folding import Fold, fold_vectors
 from gradmesh.protocol.reduce.metric import (
     Folds,
-    Products,
+    Norm,
     compute_medians,
     compute_products,
-    fold_shares,
+    create_norm,
 )
 from gradmesh.protocol.wire.medians import MAX_MEDIAN, WorkerMedians
 from gradmesh.protocol.wire.pushes import Average, Push
+from gradmesh.protocol.wire.settings import ProtocolSettings
+from gradmesh.protocol.wire.vectors import Vector
 
 # What a label deviation of 1 adds to the radius along the zero-label gradient, and across it, in
 # multiples of that gradient's norm. A shard's frauds differ from the job's, which adds the latter.
@@ -46,6 +50,11 @@ _GROWTH_FACTOR = 0.3
 # A model that fits well has little curvature along itself, so shrinking it harms most. An honest
 # shard shrinks it by at most about its own loss.
 _SHRINKAGE_FACTOR = 5
+# The median average must have several positive rows, or it does not predict the length of the rest.
+_MIN_POSITIVE_COUNT = 16
+# Until it has, one such row may be this many times as long as the mean one, and may shrink the
+# model by this much. With twice that length, attacks cost 6 times more. journal/rare-positives.md
+_ROW_LENGTH_FACTOR, _ROW_SHRINKAGE = 4, 32
 _TINY = 1e-100
 
 _WorkerValues = tuple[tuple[int, float], ...]
@@ -55,7 +64,7 @@ class ClipInput(NamedTuple):
     """One push that has a vector.
 
     Attributes:
-        unit: Multiplies the values of `share`.
+        vector: Either all inputs are folded already, or none.
         weights: The objective weight in each of its totals, by worker index.
         loss: The median training loss of its totals, or 0 if it is unknown.
         medians: Those that its aggregator reports.
@@ -63,8 +72,7 @@ class ClipInput(NamedTuple):
         lengths: Those that its workers have signed.
     """
 
-    share: Buffer
-    unit: float
+    vector: Vector | Fold
     weights: Mapping[int, float]
     loss: float = 0.0
     medians: WorkerMedians | None = None
@@ -84,11 +92,13 @@ class _Expectations(NamedTuple):
     """What the manifest says about the workers of each input.
 
     Attributes:
+        worker_weights: The largest weight of one.
         surpluses: The sum of their positive label deviations. `deficits` has the negative ones.
         spreads: The length of the sum of their label deviations, if each has its own direction.
     """
 
     weights: Doubles
+    worker_weights: Doubles
     scales: Doubles
     allowances: Doubles
     surpluses: Doubles
@@ -103,6 +113,7 @@ class _Measurements(NamedTuple):
         growths: Each input's negated dot product with the model.
         lengths: The Euclidean norm of each input's push alone.
         unit: The norm of the gradient that a label deviation of 1 causes.
+        median_energies: Those of a worker in each band.
     """
 
     parallel: Doubles
@@ -110,7 +121,8 @@ class _Measurements(NamedTuple):
     growths: Doubles
     lengths: Doubles
     unit: float
-    products: Products
+    norm: Norm
+    median_energies: Doubles
 
 
 def create_clip_input(push: Push) -> ClipInput:
@@ -118,10 +130,8 @@ def create_clip_input(push: Push) -> ClipInput:
     totals = [vote.total for vote in push.votes.values() if vote.total and vote.total.weight]
     losses = [total.loss for total in totals if total.loss > 0]
     loss = statistics.median_low(losses or [0.0])
-    unit, lengths = 2.0**push.vector.shift, [total.length for total in totals]
-    return ClipInput(
-        push.vector.share, unit, push.weights, loss, push.medians, push.average, lengths
-    )
+    lengths = [total.length for total in totals]
+    return ClipInput(push.vector, push.weights, loss, push.medians, push.average, lengths)
 
 
 def compute_clip(inputs: Sequence[ClipInput], context: RoundContext) -> ClipResult:
@@ -147,21 +157,36 @@ def compute_clip(inputs: Sequence[ClipInput], context: RoundContext) -> ClipResu
     medians = _compute_worker_medians(inputs, measured, expected, votes, update.losses)
     reports = [job_medians or item.medians for item in inputs]
     radii = limits * _predict_norms(measured, expected, votes, reports) + _TINY
+    (push_weight,) = compute_medians(update.rates[None], votes)
+    row_weights = push_weight * expected.worker_weights / _count_rows(settings)
+    radii = np.maximum(radii, _ROW_LENGTH_FACTOR * measured.unit * row_weights)
 
     def compute_scores(rows: _Measurements) -> Doubles:
-        growth_scores = _score_growths(rows, expected, job_medians or medians, limits, rate)
+        growth_scores = _score_growths(
+            rows, expected, job_medians or medians, limits, rate, row_weights
+        )
         scores: Doubles = np.fmax(_score_norms(rows, expected, radii, rate), growth_scores)
         return scores / expected.allowances
 
     # A score is convex, so it stays below the line between those for the factors 0 and 1.
     before, after = compute_scores(decayed), compute_scores(measured)
     # A push within the radius passes also if the radius has fallen below the average.
-    headroom = np.maximum(1 - before, 1 - settings.tracking.smoothing)
+    headroom = np.maximum(1 - before, _compute_min_rate(settings))
     factors = headroom / np.maximum(after - before, headroom)
     max_lengths = _compute_max_sum_length(inputs, roster) * limits * expected.allowances
     max_lengths[[len(item.weights) == 1 for item in inputs]] = math.inf
     factors = np.fmin(factors, (max_lengths + _TINY) / (measured.lengths + _TINY))
     return ClipResult(factors.tolist(), medians, update.encode_averages(factors))
+
+
+def _count_rows(settings: ProtocolSettings) -> float:
+    return settings.batch_size * settings.local_steps or math.inf
+
+
+def _compute_min_rate(settings: ProtocolSettings) -> float:
+    """Return the weight of a push in a full average."""
+    positive_count = (settings.positive_rate or 1.0) * _count_rows(settings)
+    return min(1 - settings.tracking.smoothing, positive_count / _MIN_POSITIVE_COUNT)
 
 
 def _compute_max_sum_length(inputs: Sequence[ClipInput], roster: Roster) -> float:
@@ -200,21 +225,24 @@ def _compute_worker_medians(
     votes: Doubles,
     losses: Doubles,
 ) -> WorkerMedians:
-    products, (_, unexplained) = measured.products, _split_norms(measured, expected)
+    energies, (_, unexplained) = measured.median_energies, _split_norms(measured, expected)
     norms = unexplained / (expected.weights * expected.scales.min())
     growths = np.abs(measured.growths) / expected.weights
     for index, item in enumerate(inputs):
         if report := item.medians:
-            norms[index], growths[index] = _compute_worker_norm(products, report), report.growth
+            norms[index], growths[index] = (
+                _compute_worker_norm(measured.norm, report),
+                report.growth,
+            )
     losses = np.where(losses > 0, losses, math.inf)
     norm, growth, loss = compute_medians(np.array([norms, growths, losses]), votes)
-    fraction = norm / (products.compute_norm(products.median_energies) + _TINY)
-    values = np.fmin([fraction, growth, loss, *products.median_energies], MAX_MEDIAN).tolist()
+    fraction = norm / (measured.norm.compute_length(energies) + _TINY)
+    values = np.fmin([fraction, growth, loss, *energies], MAX_MEDIAN).tolist()
     return WorkerMedians(tuple(values[3:]), *values[:3])
 
 
-def _compute_worker_norm(products: Products, medians: WorkerMedians) -> float:
-    return medians.unexplained_fraction * products.compute_norm(medians.energies)
+def _compute_worker_norm(norm: Norm, medians: WorkerMedians) -> float:
+    return medians.unexplained_fraction * norm.compute_length(medians.energies)
 
 
 def _score_norms(
@@ -244,6 +272,7 @@ def _score_growths(
     medians: WorkerMedians,
     limits: Doubles,
     rate: float,
+    row_weights: Doubles,
 ) -> Doubles:
     """Return how much each input enlarges or shrinks the model, as a multiple of its limit."""
     weights, growth, loss = expected.weights, medians.growth, medians.loss
@@ -252,6 +281,7 @@ def _score_growths(
     growth_limit = _GROWTH_FACTOR * max(loss, rate * (1 - rate))
     loss_limits = np.where(measured.growths > 0, growth_limit, _SHRINKAGE_FACTOR * loss)
     max_growths: Doubles = limits * growth * weights + loss_limits * loss_weights
+    max_growths += (measured.growths < 0) * _ROW_SHRINKAGE * row_weights
     return np.abs(measured.growths) / (max_growths + _TINY)
 
 
@@ -268,37 +298,45 @@ def _measure_inputs(
     context: RoundContext,
 ) -> tuple[AverageUpdate, _Measurements, _Measurements]:
     """Measure each input's next average with its whole push, and without it."""
-    settings, calibration, count = context.settings, context.clip_state.calibration, len(inputs)
-    layout = settings.tensors, context.parameter_count
-    shares, units = [item.share for item in inputs], [item.unit for item in inputs]
-    if calibration:
-        shares, units = [*shares, calibration.share], [*units, 2.0**calibration.shift]
-    folds, bases, lengths = fold_shares(
-        shares, units, *layout, calibration.model_share if calibration else None
-    )
-    pushes, reference = folds.select_rows(slice(count)), folds.select_rows(slice(count, None))
+    settings, calibration = context.settings, context.clip_state.calibration
+    layout, folds = get_fold_layout(context), _fold_inputs(inputs, context)
+    values, growths, min_energies, lengths = map(np.array, zip(*folds, strict=True))
     losses = np.minimum([item.loss for item in inputs], MAX_MEDIAN)
-    update = AverageUpdate(
-        [item.average for item in inputs], pushes, weights, losses, settings.tracking.smoothing
-    )
-    groups = update.add_pushes(np.ones(count)), update.decayed, reference
-    folds = Folds(
+    pushes, averages = Folds(values, growths, min_energies), [item.average for item in inputs]
+    update = AverageUpdate(averages, pushes, weights, losses, _compute_min_rate(settings))
+    reference, count = np.zeros((1, layout.size), np.float32), len(inputs)
+    if calibration:
+        vector = Vector(calibration.share, calibration.shift)
+        reference[:] = decode_mean(vector, 1, layout.size, np.float32)
+    last = Folds(reference, np.zeros(1), np.zeros((1, layout.band_count)))
+    groups = update.add_pushes(np.ones(count)), update.decayed, last
+    rows = Folds(
         *(np.concatenate([getattr(group, name) for group in groups]) for name in Folds._fields)
     )
-    reported = [item.medians.energies if item.medians else () for item in inputs]
-    job_energies = job_medians.energies if job_medians else ()
-    products = compute_products(folds, bases, weights, votes, *layout, reported, job_energies)
-    norm = math.sqrt(products.squared_norms[-1]) if calibration else 0.0
-    parallel = products.cross_products * (1 / norm if norm else 0.0)
-    orthogonal = np.sqrt(np.maximum(products.squared_norms - parallel * parallel, 0))
-    unit = norm / (settings.positive_rate or 1.0)
+    energies, cross_products = compute_products(rows, values, layout)
+    worker_energies = energies[:count] / weights[:, None]
+    for row, item in zip(worker_energies, inputs, strict=True):
+        row[:] = item.medians.energies if item.medians else row
+    median_energies = compute_medians(worker_energies.T, votes)
+    norm = create_norm(job_medians.energies if job_medians else median_energies, layout)
+    length = norm.compute_length(energies[-1])
+    parallel = norm.add_bands(cross_products) * (1 / length if length else 0.0)
+    orthogonal = np.sqrt(np.maximum(norm.add_bands(energies) - parallel * parallel, 0))
+    shared = lengths, length / (settings.positive_rate or 1.0), norm, median_energies
     whole, decayed = (
-        _Measurements(
-            parallel[rows], orthogonal[rows], folds.growths[rows], lengths[:count], unit, products
-        )
-        for rows in (slice(count), slice(count, 2 * count))
+        _Measurements(parallel[part], orthogonal[part], rows.growths[part], *shared)
+        for part in (slice(count), slice(count, 2 * count))
     )
     return update, whole, decayed
+
+
+def _fold_inputs(inputs: Sequence[ClipInput], context: RoundContext) -> list[Fold]:
+    vectors = [item.vector for item in inputs if isinstance(item.vector, Vector)]
+    if not vectors:
+        return [item.vector for item in inputs if isinstance(item.vector, Fold)]
+    workers = [min(item.weights) if len(item.weights) == 1 else None for item in inputs]
+    calibration, layout = context.clip_state.calibration, get_fold_layout(context)
+    return fold_vectors(vectors, workers, layout, calibration.model_share if calibration else None)
 
 
 def _predict_norms(
@@ -321,7 +359,7 @@ def _predict_norms(
     predictions = norms * np.maximum(ratios, np.sqrt(np.minimum(ratios / remainders, 1)))
     for column, report in zip(predictions.T, reports, strict=True):
         if report:
-            norm = expected.scales.min() * _compute_worker_norm(measured.products, report)
+            norm = expected.scales.min() * _compute_worker_norm(measured.norm, report)
             column.clip(norm * np.sqrt(sizes), norm * sizes, out=column)
     similar = compute_medians(predictions, np.minimum(votes, votes[:, None]))
     overall = compute_medians(predictions, votes)
@@ -344,6 +382,7 @@ def _compute_expectation(
     sums = [abs(math.fsum(values)) for values in zip(*ranges, strict=True)]
     return (
         math.fsum(weights),
+        max(weights),
         _compute_rms(scales, weights),
         _compute_rms(allowances, weights),
         math.fsum(map(max, ranges)),

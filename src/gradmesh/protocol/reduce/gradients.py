@@ -16,7 +16,7 @@ from gradmesh.protocol.reduce.blocks import (
     measure_parts,
     sketch_vector,
 )
-from gradmesh.protocol.reduce.calibration import encode_calibration, needs_calibration
+from gradmesh.protocol.reduce.calibration import create_calibration, needs_calibration
 from gradmesh.protocol.reduce.context import RoundContext
 from gradmesh.protocol.reduce.summaries import compute_vector_digest
 from gradmesh.protocol.wire.layout import TableRows
@@ -71,11 +71,7 @@ def _compute_calibration(
     with suppress(Exception):
         gradient, _ = _compute_gradient(learner, task, context.settings.max_gradient_value, 1)
         if gradient.values is not None:
-            model = learner.get_parameters().copy()
-            for part in gradient.buffer_slices:
-                model[part] = 0
-            values = context.layout.join_values(gradient.values, gradient.tables)
-            return encode_calibration(float(gradient.weight), values, model)
+            return create_calibration(gradient, learner.get_parameters(), context)
     return None
 
 

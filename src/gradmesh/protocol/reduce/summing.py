@@ -17,7 +17,7 @@ from msgspec.structs import replace
 
 from gradmesh.kernels.hashing import MASK_64
 from gradmesh.protocol.reduce.addition import INVERSE_DENOMINATOR, add_vectors
-from gradmesh.protocol.reduce.blocks import check_vector, expand_vector, sketch_vector
+from gradmesh.protocol.reduce.blocks import check_vector, sketch_vector
 from gradmesh.protocol.reduce.calibration import (
     check_calibration,
     merge_calibrations,
@@ -27,7 +27,7 @@ from gradmesh.protocol.reduce.calibration import (
 from gradmesh.protocol.reduce.clip_state import ClipSummary
 from gradmesh.protocol.reduce.clipping import compute_clip, create_clip_input
 from gradmesh.protocol.reduce.context import RoundContext
-from gradmesh.protocol.reduce.metric import count_bands
+from gradmesh.protocol.reduce.fold_layout import get_fold_layout
 from gradmesh.protocol.reduce.summaries import (
     Sum,
     check_summaries,
@@ -70,9 +70,10 @@ def check_push(push: Push, context: RoundContext) -> None:
                 f"a push has {len(vector.usage)} bytes of usage for {count} parameters"
             )
         if vector.calibration:
-            check_calibration(vector.calibration, math.fsum(push.weights.values()), count)
+            max_weight = math.fsum(push.weights.values())
+            check_calibration(vector.calibration, max_weight, get_fold_layout(context))
     for medians in (push.medians, vector and vector.calibration and vector.calibration.medians):
-        if medians and len(medians.energies) != count_bands(settings.tensors, count):
+        if medians and len(medians.energies) != get_fold_layout(context).band_count:
             raise ValueError(f"a push has medians for {len(medians.energies)} bands")
     checksum = sketch_vector(vector, count).checksum
     if not context.roster.is_defended:
@@ -93,12 +94,7 @@ def compute_sum(pushes: Sequence[Push], context: RoundContext) -> Sum:
             context, clip_state=replace(context.clip_state, calibration=calibration)
         )
     summed = [push for push in pushes if push.vector]
-    expanded = summed
-    if context.roster.is_defended:
-        expanded = [
-            replace(p, vector=expand_vector(p.vector, context.layout)) for p in pushes if p.vector
-        ]
-    factors, medians, next_averages = compute_clip(list(map(create_clip_input, expanded)), context)
+    factors, medians, next_averages = compute_clip(list(map(create_clip_input, summed)), context)
     pairs = zip(summed, factors, strict=True)
     numerators = {push.sender: int(f * CLIP_DENOMINATOR) for push, f in pairs if f < 1}
     vector, checksum = None, sum(push.rounding_checksum for push in pushes if not push.vector)

@@ -78,6 +78,7 @@ class ProtocolSettings(Struct, frozen=True, kw_only=True):
         validation_tolerance: The rise of the weighted sum of validation losses that is noise.
         tensors: The parts of the model, in order. Without any, the clip's norm is Euclidean.
         positive_rate: The job's label rate, or 0 if its `Learner` cannot replace labels.
+        batch_size: The rows in a minibatch, or 0 if that is unknown.
         runs_all_rounds: Validation selects the result, but skips no round that a fault may name.
         has_unbounded_gradients: Whether the user's loss or raw features set their scale.
         max_total_age: The most steps by which a slow worker's gradient may be late.
@@ -85,6 +86,8 @@ class ProtocolSettings(Struct, frozen=True, kw_only=True):
             Without any, repairs expect a linear decay.
         has_row_owners: Whether the learners apply `Step.owner_factors`.
         min_large_parameter_count: From this size on, bytes cost more than hops and messages.
+        owned_rows: For each provisioned worker, the rows of the first table that its shard owns,
+            in little-endian int32.
     """
 
     rounds: int
@@ -94,12 +97,14 @@ class ProtocolSettings(Struct, frozen=True, kw_only=True):
     validation_tolerance: float = 0.0
     tensors: tuple[TensorProfile, ...] = ()
     positive_rate: float = 0.0
+    batch_size: int = 0
     runs_all_rounds: bool = False
     has_unbounded_gradients: bool = False
     max_total_age: int = 4
     rate_factors: tuple[float, ...] = ()
     has_row_owners: bool = False
     min_large_parameter_count: int = 2**19
+    owned_rows: tuple[bytes, ...] = ()
     seed: int = 0
     network: NetworkConfig = field(default_factory=NetworkConfig)
     tracking: TrackingConfig = field(default_factory=TrackingConfig)

@@ -28,8 +28,9 @@ class Calibration(Struct, frozen=True, array_like=True):
 
     Attributes:
         weight: The sum of those workers' weights.
-        share: The gradient that their rows would have with the label 0, divided by `2**shift`.
-        model_share: Their parameters.
+        share: The fold of the gradient that their rows would have with the label 0, divided by
+            `2**shift`.
+        model_share: The dense part of their parameters, then the frequent rows of each table.
         medians: Those of their zero-label gradients, in an aggregator's sum.
     """
 
@@ -86,7 +87,8 @@ class Vector(Struct, frozen=True, array_like=True, dict=True):
 
     @property
     def byte_count(self) -> int:
-        attached_bytes = 2 * len(self.calibration.share) if self.calibration else 0
+        attached = self.calibration
+        attached_bytes = len(attached.share) + len(attached.model_share) if attached else 0
         table_bytes = sum(len(rows.gaps) + len(rows.share) for rows in self.tables)
         return len(self.share) + table_bytes + len(self.usage) + attached_bytes
 

@@ -9,6 +9,7 @@ from gradmesh.protocol import Node, Signer
 from gradmesh.protocol.reduce.context import RoundContext
 from gradmesh.simulation import faults
 from gradmesh.simulation.attacks.coalition import Coalition
+from gradmesh.simulation.attacks.shapes import FoldMap, create_fold_map
 
 AttackType = TypeVar("AttackType", bound=faults.Attack)
 
@@ -32,10 +33,16 @@ class Attacker:
     directions: dict[faults.Attack, FloatVector] = field(default_factory=dict)
     throttle: float = 1e-3
     _entry_index: int = 0
+    _fold_map: FoldMap | None = None
 
     @property
     def context(self) -> RoundContext:
         return self.node.roles.inbox.context
+
+    @property
+    def fold_map(self) -> FoldMap:
+        self._fold_map = self._fold_map or create_fold_map(self.context, self.node.index)
+        return self._fold_map
 
     def update_attacks(self) -> None:
         state, index = self.node.state, self.node.index

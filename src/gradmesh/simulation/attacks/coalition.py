@@ -11,7 +11,7 @@ import numpy as np
 
 from gradmesh.arrays import FloatVector
 from gradmesh.data.batch import Batch, BatchSource
-from gradmesh.protocol import GradientTask, Learner, LearnerState
+from gradmesh.protocol import Gradient, GradientTask, Learner, LearnerState, VectorLayout
 from gradmesh.simulation.fault_schedule import FaultSchedule
 
 # Called with a worker index, or None for the holdout, and with whether to flip the labels.
@@ -30,7 +30,14 @@ class AttackTask:
     step_index: int
     step_count: int
     position: int
+    layout: VectorLayout
     has_zero_labels: bool = False
+
+    def join_values(self, gradient: Gradient) -> FloatVector:
+        """Return a value for each parameter."""
+        if gradient.values is None:
+            return np.zeros_like(self.model)
+        return self.layout.join_values(gradient.values, gradient.tables)
 
 
 @dataclass(frozen=True, slots=True)
@@ -60,17 +67,19 @@ class Coalition:
         self._vectors: dict[Hashable, tuple[int, FloatVector]] = {}
 
     def compute_gradient(
-        self, task: AttackTask, index: int | None, *, is_flipped: bool = False
+        self,
+        task: AttackTask,
+        index: int | None,
+        *,
+        is_flipped: bool = False,
+        has_zero_labels: bool = False,
     ) -> FloatVector:
         """Return zeros for a shard without rows, and for values that overflow."""
         learner = self._get_source(index, is_flipped)
         learner.load_state(LearnerState(task.model, [self._get_optimizer_state(index, is_flipped)]))
-        values = learner.compute_gradient(
-            GradientTask(task.step_index, task.step_count, task.position)
-        ).values
-        if values is None:
-            return np.zeros_like(task.model)
-        return np.nan_to_num(values, copy=False, posinf=0, neginf=0)
+        steps = task.step_index, task.step_count, task.position
+        gradient = learner.compute_gradient(GradientTask(*steps, has_zero_labels=has_zero_labels))
+        return np.nan_to_num(task.join_values(gradient), copy=False, posinf=0, neginf=0)
 
     def update_vector(
         self, key: Hashable, position: int, compute: Callable[[FloatVector | None], FloatVector]

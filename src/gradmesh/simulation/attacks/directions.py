@@ -6,10 +6,9 @@ from functools import partial
 import numpy as np
 
 from gradmesh.arrays import FloatVector
-from gradmesh.protocol import ProtocolSettings
 from gradmesh.simulation import faults
+from gradmesh.simulation.attacks.attacker import Attacker
 from gradmesh.simulation.attacks.coalition import AttackTask, Coalition
-from gradmesh.simulation.attacks.shapes import maximize_product
 
 _PROBE_STEP_COUNT = 8
 _ASCENT_DECAY = 0.98
@@ -22,16 +21,15 @@ def compute_norm(vector: FloatVector) -> float:
     return max(float(np.linalg.norm(vector.astype(np.float64))), 1e-30)
 
 
-def compute_direction(
-    coalition: Coalition, attack: faults.Attack, task: AttackTask, settings: ProtocolSettings
-) -> FloatVector:
+def compute_direction(attacker: Attacker, attack: faults.Attack, task: AttackTask) -> FloatVector:
     """Return a unit vector, which is the same for all colluders."""
+    coalition = attacker.coalition
 
     def compute_unit_vector(_: object) -> FloatVector:
         vector = _compute_target(coalition, attack, task)
         if attack.shape in ("metric", "even"):
             honest, is_even = coalition.average_honest_gradients(task), attack.shape == "even"
-            vector = maximize_product(vector, honest, settings.tensors, is_even=is_even)
+            vector = attacker.fold_map.maximize_product(vector, honest, is_even=is_even)
         elif attack.shape == "sign":
             vector = np.sign(vector) * np.sqrt(_estimate_variances(coalition, task))
         return (vector / compute_norm(vector)).astype(task.model.dtype)

@@ -33,7 +33,7 @@ class EntryForger:
         if not (entry.vector and any(not isinstance(a, faults.Dissensus) for a in attacks)):
             return entry
         if self._latest is None or self._latest[0] != entry.id:
-            total = self._forge_total(decode_values(entry.vector, self._attacker.model))
+            total = self._forge_total(decode_values(self._attacker, entry.vector))
             self._latest = entry.id, replace_total(self._attacker, entry, total)
         return self._latest[1]
 
@@ -44,7 +44,7 @@ class EntryForger:
             entry = self.forge_entry(entry)
         for attack in attacker.iterate_attacks(faults.Dissensus):
             if entry.vector and (offset := (peer % 3 - 1) * attack.scale):
-                total = decode_values(entry.vector, attacker.model)
+                total = decode_values(attacker, entry.vector)
                 entry = replace_total(attacker, entry, (1 + offset) * total)
         return entry
 
@@ -68,7 +68,7 @@ class EntryForger:
 
 
 def replace_total(attacker: Attacker, entry: Entry, total: FloatVector) -> Entry:
-    vector = encode_values(total)
+    vector = encode_values(attacker, total)
     header = replace(entry.header, stripe_digests=compute_stripe_digests(vector))
     return Entry(sign_false_header(attacker, header), vector)
 

@@ -34,15 +34,18 @@ class ForgingLearner:
             return gradient
         attacker.model = self._learner.get_parameters().copy()
         steps = request.step_index, request.step_count
-        task = AttackTask(attacker.model, *steps, request.position, request.has_zero_labels)
+        layout = attacker.context.layout
+        task = AttackTask(attacker.model, *steps, request.position, layout, request.has_zero_labels)
         attacker.directions = {a: self._find_direction(a, task) for a in attacks if a.is_directed}
         for attack in attacker.directions if task.has_zero_labels else attacks:
             if isinstance(attack, faults.GradientAttack | faults.NonFinite):
-                values = np.zeros_like(task.model) if gradient.values is None else gradient.values
                 weight = gradient.weight or 1.0
                 limit = attacker.node.settings.max_gradient_value * (1 - 2**-15) / weight
-                values = np.nan_to_num(self._forge_gradient(attack, task, values))
-                gradient = replace(gradient, values=values.clip(-limit, limit), weight=weight)
+                values = np.nan_to_num(
+                    self._forge_gradient(attack, task, task.join_values(gradient))
+                )
+                dense, tables = layout.split_values(values.clip(-limit, limit))
+                gradient = replace(gradient, values=dense, tables=tables, weight=weight)
             elif isinstance(attack, faults.FalseValidation) and request.needs_validation:
                 validation = Validation(
                     attack.scale * task.position, 0.0 if request.reference else None
@@ -52,7 +55,7 @@ class ForgingLearner:
 
     def _find_direction(self, attack: faults.Attack, task: AttackTask) -> FloatVector:
         attacker = self._attacker
-        direction = compute_direction(attacker.coalition, attack, task, attacker.node.settings)
+        direction = compute_direction(attacker, attack, task)
         return np.nan_to_num(disguise_direction(attacker, attack, direction, task))
 
     def _forge_gradient(

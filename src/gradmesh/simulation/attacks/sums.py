@@ -76,19 +76,21 @@ def _forge_vote(vote: Vote, field: str) -> Vote:
 
 def _forge_sum(attacker: Attacker, attack: faults.Attack, push: Push) -> Push:
     own, count, context = push.votes[push.sender], len(push.envelopes), attacker.context
-    decode = partial(decode_values, model=attacker.model)
+    decode = partial(decode_values, attacker)
     contribution = attacker.node.contributor.select_contribution(context)
     own_vector = contribution.vector if contribution else None
     match attack:
         case faults.ForgedShare() if (direction := attacker.directions.get(attack)) is not None:
             scale = attack.scale * (attacker.throttle if attack.is_throttled else 1)
             values = decode(push.vector)
-            return _replace_values(push, values + scale * compute_norm(values) * direction)
+            return _replace_values(
+                attacker, push, values + scale * compute_norm(values) * direction
+            )
         case faults.SwallowedShare() if count > 1:
-            return _replace_values(push, attack.scale * decode(own_vector))
+            return _replace_values(attacker, push, attack.scale * decode(own_vector))
         case faults.HoardedShare(push_factor=factor) if count > 1:
             values = factor * decode(push.vector) + (1 - factor) * decode(own_vector)
-            return _add_clip(_replace_values(push, values), 1, count, factor)
+            return _add_clip(_replace_values(attacker, push, values), 1, count, factor)
         case faults.FalseAccusation() if count > 1:
             return _add_clip(push, 1, count, _FALSE_CLIP_FACTOR)
         case faults.GradientAttack(hides_gradient=True):
@@ -107,7 +109,9 @@ def _forge_sum(attacker: Attacker, attack: faults.Attack, push: Push) -> Push:
                 sign_statement(attacker.signer, i, vote) for i in absent[: math.ceil(attack.scale)]
             )
             forged = replace(push, envelopes=(*push.envelopes, *invented))
-            return _replace_values(forged, decode(push.vector) * len(forged.envelopes) / count)
+            return _replace_values(
+                attacker, forged, decode(push.vector) * len(forged.envelopes) / count
+            )
     return push
 
 
@@ -117,11 +121,11 @@ def _scale_medians(medians: WorkerMedians, scale: float) -> WorkerMedians:
     return WorkerMedians(tuple(energies), medians.unexplained_fraction, growth, loss)
 
 
-def _replace_values(push: Push, values: FloatVector) -> Push:
-    vector = encode_values(values)
-    return replace(
-        push, vector=replace(push.vector or vector, share=vector.share, shift=vector.shift)
-    )
+def _replace_values(attacker: Attacker, push: Push, values: FloatVector) -> Push:
+    vector = encode_values(attacker, values)
+    if push.vector:
+        vector = replace(vector, usage=push.vector.usage, calibration=push.vector.calibration)
+    return replace(push, vector=vector)
 
 
 def _replace_total(attacker: Attacker, push: Push, rank: int, **fields: object) -> Push:

@@ -1,4 +1,4 @@
-/* The kernels of bands.py. Every sum has a fixed order, so all processors compute the same bits. */
+/* The kernels of folds.py. Every sum has a fixed order, so all processors compute the same bits. */
 #pragma once
 
 #include "shares.h"
@@ -12,21 +12,13 @@
 
 typedef float Lanes __attribute__((vector_size(SUM_LANES * sizeof(float)), aligned(1), may_alias));
 
-typedef struct {
-    float model, own;
-} DotProducts;
-
-/* Store the values of `share` from `start` on. Return their products with `model` and themselves. */
-KERNEL DotProducts decode_floats(
-    UnalignedFloat *output, Share share, ptrdiff_t start, Vector model
-) {
-    const UnalignedFloat *factors = (void *)model.data;
-    float sums[BLOCK_SIZE] = {0}, squares[BLOCK_SIZE] = {0};
-    ptrdiff_t size = model.size;
+/* Store `size` values of `share` from `start` on, without the fixed-point scale. */
+KERNEL void decode_range(UnalignedFloat *output, Share share, ptrdiff_t start, ptrdiff_t size) {
     int bits = share.data[0];
     for (ptrdiff_t block = start / BLOCK_SIZE; block * BLOCK_SIZE < start + size; block++) {
         const void *data = share.data + 1 + share.block_count + block * BLOCK_SIZE * bits / 8;
-        float values[BLOCK_SIZE], unit = get_power_of_two(share.data[1 + block] % 64);
+        float values[BLOCK_SIZE];
+        float unit = get_power_of_two(share.data[1 + block] % 64 - FIXED_POINT_BITS);
         prefetch_ahead(data, BLOCK_SIZE * bits / 8);
         if (bits <= 8) {
             int8_t mantissas[BLOCK_SIZE];
@@ -41,19 +33,10 @@ KERNEL DotProducts decode_floats(
         ptrdiff_t first = MAX(0, -offset), count = MIN(BLOCK_SIZE, size - offset) - first;
         if (count == BLOCK_SIZE) {
             FOR_EACH_LANE(i) output[offset + i] = values[i];
-            FOR_EACH_LANE(i) sums[i] += factors[offset + i] * values[i];
-            FOR_EACH_LANE(i) squares[i] += values[i] * values[i];
         } else {
             memcpy(output + offset + first, values + first, count * sizeof(float));
-            for (int i = first; i < first + count; i++) sums[i] += factors[offset + i] * values[i];
-            for (int i = first; i < first + count; i++) squares[i] += values[i] * values[i];
         }
     }
-    for (int half = BLOCK_SIZE / 2; half; half /= 2) {
-        for (int i = 0; i < half; i++) sums[i] += sums[half + i];
-        for (int i = 0; i < half; i++) squares[i] += squares[half + i];
-    }
-    return (DotProducts){sums[0], squares[0]};
 }
 
 /* Store the dot product of `vector` with each of `count` rows that are `stride` apart. */
@@ -167,4 +150,39 @@ KERNEL void add_band_products(
             }
         }
     }
+}
+
+/* Store the products of `values` with themselves and with `other`. */
+KERNEL void multiply_pair(
+    float *products, const UnalignedFloat *values, const UnalignedFloat *other, ptrdiff_t size
+) {
+    multiply_rows(products, values, size, values, other - values, 2);
+}
+
+/* `count` rows of `width` values, each with its index in its tensor and its row in the fold. */
+typedef struct {
+    const UnalignedFloat *values, *scales;
+    const UnalignedInt64 *indexes, *targets;
+    ptrdiff_t count, width;
+} FoldedRows;
+
+/* Add each scaled row to its target, with the sign of its index. Add its energy to `energies`: along
+ * each row of `basis`, which is optional, and in all directions. */
+KERNEL void fold_rows(
+    UnalignedFloat *fold, UnalignedDouble *energies, FoldedRows rows, const UnalignedFloat *basis
+) {
+    double sums[BAND_COUNT] = {0};
+    for (ptrdiff_t row = 0, width = rows.width; row < rows.count; row++) {
+        uint64_t hash = (rows.indexes[row] + (uint64_t)1) * 0x9E3779B97F4A7C15;
+        hash = (hash ^ hash >> 30) * 0xBF58476D1CE4E5B9;
+        const UnalignedFloat *values = rows.values + row * width;
+        float scale = rows.scales[row] * (1 - (int)(hash >> 62 & 2)), products[BASIS_SIZE];
+        double square = (double)scale * scale;
+        add_multiple(fold + rows.targets[row] * width, values, scale, width);
+        sums[BASIS_SIZE] += square * multiply_vectors(values, values, width);
+        if (!basis) continue;
+        multiply_rows(products, values, width, basis, width, BASIS_SIZE);
+        for (int i = 0; i < BASIS_SIZE; i++) sums[i] += square * products[i] * products[i];
+    }
+    for (int i = 0; i < BAND_COUNT; i++) energies[i] += sums[i];
 }
