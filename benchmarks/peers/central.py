@@ -9,6 +9,7 @@ from itertools import islice
 import torch
 
 from benchmarks.peers.learner import Learner, OuterOptimizer, Update, sum_rows
+from benchmarks.peers.mesh_learner import MeshLearner
 from benchmarks.peers.models import compute_holdout_loss
 from benchmarks.peers.shards import split_blocks
 from benchmarks.peers.task import Distribution, Rows
@@ -18,7 +19,11 @@ GradientFunction = Callable[[Learner, Iterable[int]], Update]
 
 
 def train_centrally(
-    workload: Workload, settings: Settings, table_fraction: float = 1.0, has_autocast: bool = False
+    workload: Workload,
+    settings: Settings,
+    table_fraction: float = 1.0,
+    has_autocast: bool = False,
+    has_mesh_optimizer: bool = False,
 ) -> float:
     """Return the held-out loss. Keys share the first `table_fraction` of the table's rows."""
     task = workload.task
@@ -29,6 +34,8 @@ def train_centrally(
     def create_learner() -> Learner:
         model = workload.create_model()
         model.table.register_forward_pre_hook(lambda _, inputs: inputs[0] % row_count)
+        if has_mesh_optimizer:
+            return MeshLearner(model, settings, task.worker_count)
         return Learner(model, settings)
 
     def compute_gradient(learner: Learner, workers: Iterable[int]) -> Update:

@@ -64,11 +64,16 @@ class RowAdagrad(torch.optim.Optimizer):
                 table.index_copy_(0, indexes, values)
 
 
-def compute_rate_factor(settings: Settings, step_index: int) -> float:
+def compute_rate_factor(
+    settings: Settings, optimizer: torch.optim.Optimizer, step_index: int
+) -> float:
     """A linear warm-up, a constant rate, and a linear decay to zero."""
     step_count = settings.round_count * settings.local_step_count
+    remaining_fraction = 1 - step_index / step_count
+    if settings.table_decay_fraction and isinstance(optimizer, RowAdagrad):
+        return min(1.0, remaining_fraction / settings.table_decay_fraction)
     warmup_factor = (step_index + 1) / (settings.warmup_fraction * step_count + 1)
-    return min(1.0, warmup_factor, (1 - step_index / step_count) / settings.decay_fraction)
+    return min(1.0, warmup_factor, remaining_fraction / settings.decay_fraction)
 
 
 class Learner:
@@ -107,8 +112,8 @@ class Learner:
         self.step_optimizers(step_index)
 
     def step_optimizers(self, step_index: int) -> None:
-        factor = compute_rate_factor(self.settings, step_index)
         for optimizer in self.optimizers:
+            factor = compute_rate_factor(self.settings, optimizer, step_index)
             optimizer.param_groups[0]["lr"] = factor * optimizer.defaults["lr"]
             optimizer.step()
             optimizer.zero_grad()

@@ -26,7 +26,8 @@ def evaluate_settings(arguments: argparse.Namespace, overrides: dict[str, str]) 
     workload = replace(workload, task=replace(workload.task, seed=arguments.seed))
     settings = workload.get_settings(arguments.system, overrides)
     start_time = time.monotonic()
-    loss = train_centrally(workload, settings, arguments.table_fraction, arguments.autocast)
+    options = arguments.table_fraction, arguments.autocast, arguments.system == "gradmesh"
+    loss = train_centrally(workload, settings, *options)
     seconds = round(time.monotonic() - start_time)
     return json.dumps(overrides | {"loss": round(loss, 6), "seconds": seconds})
 
@@ -36,7 +37,9 @@ def main() -> None:
     names = [name for name, item in load_workloads().items() if item.gradient_seconds is None]
     parser.add_argument("workload", choices=names)
     parser.add_argument("grid", nargs="*", metavar="SETTING=VALUE,...")
-    parser.add_argument("--system", default="central", help="supplies the other settings")
+    parser.add_argument(
+        "--system", default="central", help="supplies the optimizer and its settings"
+    )
     parser.add_argument("--seed", type=int, default=TUNING_SEED)
     parser.add_argument("--table-fraction", type=float, default=1.0)
     parser.add_argument("--autocast", action="store_true", help="multiply matrices in bfloat16")

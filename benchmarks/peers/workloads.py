@@ -20,6 +20,7 @@ class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         batch_count: The batches of BATCH_SIZE rows in a worker's gradient.
         minibatch_size: The rows of one backward pass of `gradmesh`.
         muon_rate: If positive, Muon replaces Adam for the MLP's matrices.
+        table_decay_fraction: If positive, Adagrad has no warm-up, and this `decay_fraction`.
         has_overlap: Whether a gradient is computed while the previous one is exchanged.
         local_step_count: Above 1, a round is that many steps inside each site, and an outer step.
         stripes_per_worker: The parts of an update that each worker reduces concurrently.
@@ -41,6 +42,7 @@ class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     table_epsilon: float = 1e-6
     warmup_fraction: float = 0.05
     decay_fraction: float = 0.7
+    table_decay_fraction: float = 0.0
     has_overlap: bool = False
     local_step_count: int = 1
     outer_rate: float = 1.0

@@ -27,7 +27,7 @@ def prepare_trial(trial: Trial, directories: Directories) -> None:
 def train_model(worker: Worker) -> nn.Module:
     learner = ShardLearner(worker)
     compute_factor = partial(compute_rate_factor, learner.settings)
-    schedulers = [LambdaLR(optimizer, compute_factor) for optimizer in learner.optimizers]
+    schedulers = [LambdaLR(item, partial(compute_factor, item)) for item in learner.optimizers]
     paths = mesh_job.copy_kit(worker), mesh_job.get_state_directory(worker)
     with MeshOptimizer(learner.model, learner.optimizers, *paths, schedulers) as optimizer:
         for batch in optimizer.iterate_batches(DataLoader(learner.batches, batch_size=None)):
