@@ -9,6 +9,7 @@ import msgspec
 import typer
 
 from gradmesh.protocol import Amendment, Member, ProtocolSettings, Site
+from gradmesh.simulation.bandwidth import BandwidthModel
 from gradmesh.simulation.faults import FaultPlan
 from gradmesh.simulation.scenario import ConnectionModel, Timing
 from gradmesh.simulation.weight_test import create_weight_test
@@ -37,19 +38,24 @@ class StoredCase(msgspec.Struct):
     amendments: list[tuple[float, Amendment]]
     triggered_faults: tuple[TriggeredFault, ...]
     training: TrainingConfig | None = None
+    bandwidth: BandwidthModel | None = None
+    has_small_limits: bool = False
 
 
 def list_case_names():
     return sorted(path.stem for path in CASE_DIRECTORY.glob("*.json"))
 
 
-def check_stored_case(name):
+def read_stored_case(name):
     stored = msgspec.json.decode((CASE_DIRECTORY / f"{name}.json").read_bytes(), type=StoredCase)
     arguments = msgspec.structs.asdict(stored)
-    triggered_faults = arguments.pop("triggered_faults")
+    faults, has_small_limits = arguments.pop("triggered_faults"), arguments.pop("has_small_limits")
     scenario = create_weight_test(**arguments)
-    case = FuzzCase(scenario, triggered_faults, stored.empty_workers, stored.training)
-    return check_trial(Trial(case))
+    return FuzzCase(scenario, faults, stored.empty_workers, stored.training, has_small_limits)
+
+
+def check_stored_case(name):
+    return check_trial(Trial(read_stored_case(name)))
 
 
 def store_case(seed: int, recovery: bool = False):
@@ -59,7 +65,7 @@ def store_case(seed: int, recovery: bool = False):
         scenario.settings,
         (scenario.sites, scenario.members),
         case.empty_workers,
-        len(scenario.initial_model) - len(scenario.members),
+        sum(amendment.action == "add" for _, amendment in scenario.amendments),
         scenario.create_learner(0).best_position,
         scenario.faults,
         scenario.seed,
@@ -68,6 +74,8 @@ def store_case(seed: int, recovery: bool = False):
         scenario.amendments,
         case.triggered_faults,
         case.training,
+        scenario.bandwidth,
+        case.has_small_limits,
     )
     name = f"recovery-{seed}" if recovery else seed
     (CASE_DIRECTORY / f"{name}.json").write_bytes(msgspec.json.encode(stored) + b"\n")

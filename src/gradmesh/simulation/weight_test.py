@@ -9,17 +9,30 @@ from msgspec.structs import replace
 from gradmesh.arrays import FloatVector
 from gradmesh.optimizers import Optimizer
 from gradmesh.optimizers.schedule import sample_schedule_factors
-from gradmesh.protocol import Gradient, GradientTask, Member, ProtocolSettings, Site, Validation
+from gradmesh.protocol import (
+    Gradient,
+    GradientTask,
+    Member,
+    ProtocolSettings,
+    Site,
+    TableRows,
+    TensorProfile,
+    Validation,
+)
 from gradmesh.simulation.scenario import Scenario
 from gradmesh.training.config import TrainingConfig
 from gradmesh.training.defaults import resolve_training_defaults
 from gradmesh.training.layout import ParameterLayout, TensorSpec
 
 _OVERFIT_PER_ROUND = 1e-7
+_TABLE_SCALE, _TABLE_L2 = 0.01, 1e-4
 
 
 class QuadraticLearner(Optimizer):
-    """`center` is None without rows. The validation loss overfits after `best_position`."""
+    """`center` is None without rows. The validation loss overfits after `best_position`.
+
+    The weights are followed by `tables`, which are sparse and do not affect them.
+    """
 
     def __init__(
         self,
@@ -27,14 +40,20 @@ class QuadraticLearner(Optimizer):
         parameter_count: int,
         center: FloatVector | None,
         best_position: int = 0,
+        tables: Sequence[TensorProfile] = (),
     ) -> None:
-        layout = ParameterLayout([TensorSpec("weights", (parameter_count,))])
-        super().__init__(layout, config, np.zeros(parameter_count, np.float32))
+        specs = [TensorSpec(f"table-{i}", (t.row_count, t.width)) for i, t in enumerate(tables)]
+        names = [spec.name for spec in specs]
+        layout = ParameterLayout([TensorSpec("weights", (parameter_count,)), *specs], names)
+        parameters = np.zeros(layout.parameter_count, np.float32)
+        super().__init__(layout, config, parameters, names, l2=_TABLE_L2)
+        self._weights, *matrices = layout.split_vector(parameters).values()
+        self._tables = list(zip(tables, matrices, strict=True))
         self.center = center
         self.best_position = best_position
 
     def compute_gradient(self, task: GradientTask) -> Gradient:
-        label, model = not task.has_zero_labels, self.get_parameters()
+        label, model = not task.has_zero_labels, self._weights
         values = None if self.center is None else model - label * self.center
         loss = 0.0 if values is None else float(values @ values) / 2
         overfit = _OVERFIT_PER_ROUND * max(0, task.position - self.best_position)
@@ -44,7 +63,18 @@ class QuadraticLearner(Optimizer):
             task.step_index + task.step_count,
             rate=self.get_rate(task.position),
             validation=Validation(loss + overfit) if task.needs_validation else None,
+            tables=() if values is None or not self._tables else self._sample_rows(task),
         )
+
+    def _sample_rows(self, task: GradientTask) -> list[TableRows]:
+        """Each minibatch has its own rows, whose gradient is noise plus a pull to zero."""
+        assert self.center is not None
+        rng, tables = np.random.default_rng([int(self.center.argmax()), task.step_index]), []
+        for profile, matrix in self._tables:
+            indexes = np.flatnonzero(rng.random(profile.row_count) < profile.frequency)
+            noise = rng.standard_normal((len(indexes), profile.width), np.float32)
+            tables.append(TableRows(indexes, _TABLE_SCALE * (noise + np.tanh(matrix[indexes]))))
+        return tables
 
 
 def create_topology(
@@ -71,7 +101,11 @@ def create_weight_test(
     best_position: int = 0,
     **options: Any,
 ) -> Scenario:
-    """Without `training`, the job has the default optimizer and schedule."""
+    """Without `training`, the job has the default optimizer and schedule.
+
+    Sparse tensors in `settings` must follow one for the weights.
+    """
+    tables = [tensor for tensor in settings.tensors if tensor.is_sparse]
     sites, members = topology
     centers = np.eye(len(members) + added_worker_count, dtype=np.float32)
     config = training or resolve_training_defaults(
@@ -80,8 +114,8 @@ def create_weight_test(
 
     def create_learner(index: int) -> QuadraticLearner:
         center = None if index in empty_workers else centers[index]
-        return QuadraticLearner(config, len(centers), center, best_position)
+        return QuadraticLearner(config, len(centers), center, best_position, tables)
 
-    model = np.zeros(len(centers), np.float32)
+    model = np.zeros(len(centers) + sum(t.row_count * t.width for t in tables), np.float32)
     settings = replace(settings, rate_factors=sample_schedule_factors(config))
     return Scenario(settings, sites, members, model, create_learner, **options)

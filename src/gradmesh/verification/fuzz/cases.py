@@ -21,10 +21,13 @@ from gradmesh.simulation.scenario import ConnectionModel, Scenario, Timing
 from gradmesh.simulation.weight_test import create_weight_test
 from gradmesh.training.defaults import resolve_training_defaults
 from gradmesh.verification.fuzz.injection import Role, Trigger, TriggeredFault
+from gradmesh.verification.fuzz.large_models import sample_large_model
 from gradmesh.verification.fuzz.topologies import is_connected, sample_topology
 
 # Lower seeds have the default optimizer and schedule.
 FIRST_VARIED_SEED = 1_000_000
+# Lower seeds use nothing that is meant for large models.
+FIRST_LARGE_MODEL_SEED = 4_000_000
 _FAULT_WEIGHTS: dict[type[faults.Fault], int] = {
     faults.Kill: 4,
     faults.PowerLoss: 3,
@@ -50,6 +53,13 @@ class FuzzCase:
     triggered_faults: tuple[TriggeredFault, ...] = ()
     empty_workers: frozenset[int] = frozenset()
     training: TrainingConfig | None = None
+    has_small_limits: bool = False
+
+    @property
+    def weight_count(self) -> int:
+        """The number of values of the model that precede its tables."""
+        tensors = self.scenario.settings.tensors
+        return tensors[0].row_count if tensors else len(self.scenario.initial_model)
 
 
 def create_case(seed: int, amendment_counts: tuple[int, ...] = (0,) * 8 + (1, 3)) -> FuzzCase:
@@ -61,12 +71,16 @@ def create_case(seed: int, amendment_counts: tuple[int, ...] = (0,) * 8 + (1, 3)
     )
     planned = [_sample_planned_fault(rng, members) for _ in range(rng.choice((0, 0, 1, 2, 5)))]
     training = _sample_training(seed, settings.rounds) if seed >= FIRST_VARIED_SEED else None
+    added_count = sum(amendment.action == "add" for _, amendment in amendments)
+    bandwidth = None
+    if seed >= FIRST_LARGE_MODEL_SEED:
+        settings, bandwidth = sample_large_model(settings, len(members) + added_count)
     scenario = create_weight_test(
         settings,
         (sites, members),
         training,
         empty_workers=empty_workers,
-        added_worker_count=sum(amendment.action == "add" for _, amendment in amendments),
+        added_worker_count=added_count,
         best_position=rng.randint(1, 2 * settings.rounds),
         faults=faults.FaultPlan(messages=_sample_message_faults(rng), faults=tuple(planned)),
         seed=seed,
@@ -79,12 +93,16 @@ def create_case(seed: int, amendment_counts: tuple[int, ...] = (0,) * 8 + (1, 3)
         ),
         connections=ConnectionModel(rng.choice((0, 3)), rng.choice((0, 0.1)), rng.random() < 0.5),
         amendments=amendments,
+        bandwidth=bandwidth,
     )
     count = rng.choice((0, 1, 1, 2, 3, 6))
     triggered = [_sample_triggered_fault(rng, len(members), settings) for _ in range(count)]
     if rng.random() < 0.35:
         triggered += _sample_lasting_faults(rng, members)
-    return FuzzCase(scenario, tuple(triggered), frozenset(empty_workers), training)
+    has_small_limits = seed >= FIRST_LARGE_MODEL_SEED and rng.random() < 0.5
+    return FuzzCase(
+        scenario, tuple(triggered), frozenset(empty_workers), training, has_small_limits
+    )
 
 
 def create_control_case(case: FuzzCase, amendment_count: int | None = None) -> FuzzCase:

@@ -81,7 +81,11 @@ def _find_result(trial: Trial) -> _Result | None:
             membership = trial.simulator.scenario.create_membership(
                 state.entry.term // TERMS_PER_VERSION
             )
-            return _Result(describe_model(model, state, membership), state, membership)
+            return _Result(
+                describe_model(model[: trial.case.weight_count], state, membership),
+                state,
+                membership,
+            )
     return None
 
 

@@ -11,6 +11,7 @@ from gradmesh.simulation.faults import ClockSkew
 from gradmesh.simulation.simulator import Simulator
 from gradmesh.verification.fuzz.cases import FuzzCase
 from gradmesh.verification.fuzz.injection import FaultInjector
+from gradmesh.verification.fuzz.large_models import shrink_limits
 from gradmesh.verification.fuzz.reachability import (
     can_spread_final_model,
     find_connected_workers,
@@ -76,6 +77,10 @@ class Trial:
 
     def run_until_finished(self) -> None:
         """Raise `SimulationError` or `EventLimitError` if the healed job does not finish."""
+        with shrink_limits(is_enabled=self.case.has_small_limits):
+            self._run_steps()
+
+    def _run_steps(self) -> None:
         simulator = self.simulator
         while self._has_transient_faults or not self._is_finished:
             entry_count = len(self.entries)

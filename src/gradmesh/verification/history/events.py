@@ -66,7 +66,10 @@ class PushSent(Fields, frozen=True, tag=3):
 
 
 class EntrySent(Fields, frozen=True, tag=4):
+    """An entry that `is_detached` was sent without its vector."""
+
     entry: EntrySummary
+    is_detached: bool = False
 
 
 class EntryReceived(Fields, frozen=True, tag=5):

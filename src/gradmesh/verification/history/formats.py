@@ -44,6 +44,7 @@ class Vector(Fields, frozen=True):
     usage: Raw = Raw()
     calibration: Raw = Raw()
     tables: tuple[Rows, ...] = ()
+    reference: bytes = b""
 
 
 class Contribution(Fields, frozen=True):

@@ -53,7 +53,11 @@ class Recorder(Observer):
                     self._add_new_event(events.PushSent(peer, _summarize_push(push)))
                 case formats.Entries(entries):
                     for entry in entries:
-                        self._add_new_event(events.EntrySent(_summarize_entry(entry)))
+                        is_detached = bool(entry.vector and entry.vector.reference)
+                        summary = _summarize_entry(
+                            formats.Entry(entry.signed, None) if is_detached else entry
+                        )
+                        self._add_new_event(events.EntrySent(summary, is_detached))
                 case formats.PeerState() if self._index in formats.decode_indexes(message.finished):
                     self._add_new_event(events.CompletionSent())
 

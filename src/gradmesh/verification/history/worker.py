@@ -61,8 +61,9 @@ class WorkerChecker:
                     self._known_ids.add(entry_id)
                 case RoundPublished(round_number):
                     self._check_round(round_number)
-                case EntrySent(entry) if not self._is_attacker:
-                    self._add_entry(entry)
+                case EntrySent(entry, is_detached) if not self._is_attacker:
+                    if not is_detached:
+                        self._add_entry(entry)
                     if entry.id not in self._known_ids:
                         self._add_finding("entry_durability", f"sent {entry.id[:2]} before a sync")
                 case CheckpointSynced(digest):
