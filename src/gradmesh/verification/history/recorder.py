@@ -115,6 +115,11 @@ def _summarize_input(encoded: bytes) -> events.SumSummary:
     return events.SumSummary(item.parent, votes, vector, item.rounding_checksum, item.clips)
 
 
+def _compute_input_digest(encoded: bytes) -> bytes:
+    """The digest is that of the shortest encoding, which a large record does not have."""
+    return blake3(msgspec.msgpack.encode(msgspec.msgpack.decode(encoded))).digest()
+
+
 def _summarize_entry(entry: formats.Entry) -> events.EntrySummary:
     return events.EntrySummary(*entry.signed.decode_header(), fingerprint_vector(entry.vector))
 
@@ -128,6 +133,6 @@ def _summarize_record(location: tuple[int, int], payload: Buffer) -> events.Writ
         tuple((item.total, fingerprint_vector(item.vector)) for item in record.contributions),
         tuple(map(_summarize_entry, record.entries)),
         _summarize_input(encoded_input) if encoded_input else None,
-        blake3(encoded_input).digest() if encoded_input else b"",
+        _compute_input_digest(encoded_input) if encoded_input else b"",
         record.is_reset,
     )
