@@ -114,9 +114,6 @@ def resolve_defaults(job: Job, document: dict[str, Any]) -> Job:
     if job.model.kind == "external":
         # The user's own loop has the rows, and decides when to stop.
         training = replace(training, early_stopping=False, validation_fraction=0.0)
-        # Its features may be unscaled. With fewer bits, a large gradient rounds away small ones.
-        bits = document.get("tracking", {}).get("share_bits", 64)
-        job = replace(job, tracking=replace(job.tracking, share_bits=bits))
     return replace(job, training=training)
 
 

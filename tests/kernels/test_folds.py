@@ -22,7 +22,7 @@ def draw_floats(*shape):
     return np.random.default_rng(shape).standard_normal(shape, np.float32)
 
 
-@pytest.mark.parametrize("bits", [4, 8, 16, 64])
+@pytest.mark.parametrize("bits", [4, 8, 16, 32, 64])
 @pytest.mark.parametrize(("start", "count"), [(0, 1), (61, 35), (3, 997)])
 def test_a_range_has_the_values_of_the_share(bits, start, count):
     share, output = encode_share(draw_floats(SIZE), bits), np.empty(count, np.float32)

@@ -32,7 +32,7 @@ def add_shares(terms, mantissa_bits):
     return result, sum(shares.decode_share(item.share, size) << item.shift for item in terms)
 
 
-@pytest.mark.parametrize("mantissa_bits", [4, 8, 16, 64])
+@pytest.mark.parametrize("mantissa_bits", [4, 8, 16, 32, 64])
 @pytest.mark.parametrize("width", [2, 16, 32, 50, 64])
 def test_share_encoding_is_bit_identical(dtype, mantissa_bits, width):
     values = create_vector(2**18 + 1, dtype)
@@ -44,7 +44,7 @@ def test_share_encoding_is_bit_identical(dtype, mantissa_bits, width):
     assert np.array_equal(decoded, expected.astype(dtype))
 
 
-@pytest.mark.parametrize("mantissa_bits", [4, 8, 16, 64])
+@pytest.mark.parametrize("mantissa_bits", [4, 8, 16, 32, 64])
 @pytest.mark.parametrize("shift", [0, 2])
 def test_shares_are_added_and_sketched_exactly(dtype, mantissa_bits, shift):
     encoded = (
@@ -60,7 +60,7 @@ def test_shares_are_added_and_sketched_exactly(dtype, mantissa_bits, shift):
     assert sketch == reference.compute_sketch(decoded << shift)
 
 
-@pytest.mark.parametrize("mantissa_bits", [4, 8, 16, 64])
+@pytest.mark.parametrize("mantissa_bits", [4, 8, 16, 32, 64])
 def test_damaged_shares_are_refused_as_the_reference_refuses_them(dtype, mantissa_bits):
     rng = np.random.default_rng(0)
     valid = shares.encode_share(create_vector(128, dtype), mantissa_bits)

@@ -28,7 +28,7 @@ TENSORS = {
     "huge": NOISE * 1e37,
     "mixed_blocks": NOISE * np.repeat([1e-6, 1e4], BLOCK_SIZE),
 }
-with_every_width = pytest.mark.parametrize("mantissa_bits", [8, 16, 64])
+with_every_width = pytest.mark.parametrize("mantissa_bits", [8, 16, 32, 64])
 
 
 def assert_round_trip(values, mantissa_bits):

@@ -38,7 +38,7 @@ def run_trial(rounds=40):
     return trial.simulator, {rule for rule, _ in check_history(trial.history).violations}
 
 
-@pytest.mark.parametrize("bits", [4, 8, 16, 64])
+@pytest.mark.parametrize("bits", [4, 8, 16, 32, 64])
 @pytest.mark.parametrize(("scale", "shift"), [(1e-9, 0), (1, 0), (3e4, 10)])
 @pytest.mark.parametrize("numerator", [0, 1, 40_000, CLIP_DENOMINATOR - 1])
 def test_a_scaled_share_has_the_scaled_checksum(bits, scale, shift, numerator):

@@ -70,7 +70,7 @@ def test_formats_have_the_fields_of_the_protocol():
             )
 
 
-@pytest.mark.parametrize("bits", [4, 8, 16, 64])
+@pytest.mark.parametrize("bits", [4, 8, 16, 32, 64])
 def test_decoder_and_checksum_agree_with_the_kernels(bits):
     share = encode_share(np.random.default_rng(bits).normal(size=320) * np.arange(320), bits)
     values, vector = decode_share(share, 320) << 2, formats.Vector(share, shift=2)

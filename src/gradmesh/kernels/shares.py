@@ -24,7 +24,7 @@ FIXED_POINT_SCALE = 2.0**36
 # Shares stay below 2**56, which leaves an int64 balance room for 128 of the largest.
 MAX_SHARE_BITS = 56
 MAX_SHARE_VALUE = 2.0 ** (MAX_SHARE_BITS - 2) / FIXED_POINT_SCALE
-_MANTISSA_TYPES = {4: "<i1", 8: "<i1", 16: "<i2", 64: "<i8"}
+_MANTISSA_TYPES = {4: "<i1", 8: "<i1", 16: "<i2", 32: "<i4", 64: "<i8"}
 
 
 class Blocks(NamedTuple):

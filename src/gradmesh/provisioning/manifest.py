@@ -13,6 +13,7 @@ from gradmesh.decoding import create_checked_decoder
 from gradmesh.job import Job
 from gradmesh.migration.jobs import convert_manifest
 from gradmesh.protocol import (
+    MIN_LARGE_SIZE,
     Amendment,
     Member,
     ProtocolSettings,
@@ -99,6 +100,15 @@ class Manifest(Struct, frozen=True, kw_only=True):
         size = sum(tensor.row_count * tensor.width for tensor in self.tensors)
         if self.job.model.factory and (self.has_buffers or 0 < size <= _MAX_SMALL_MODEL_SIZE):
             return msgspec.structs.replace(self.job.tracking, share_bits=64)
+        if self.job.model.kind == "external" and not self.job.tracking.share_bits:
+            # Its features may be unscaled. Each row of a table has its own exponent.
+            table_size = sum(t.row_count * t.width for t in self.tensors if t.is_sparse)
+            return TrackingConfig(
+                smoothing=self.job.tracking.smoothing,
+                share_bits=32 if size - table_size >= MIN_LARGE_SIZE else 64,
+                table_bits=self.job.tracking.table_bits
+                or (16 if table_size >= MIN_LARGE_SIZE else 64),
+            )
         return self.job.tracking
 
     def _compute_validation_tolerance(self) -> float:

@@ -60,6 +60,7 @@ typedef struct {
 typedef float UnalignedFloat __attribute__((aligned(1), may_alias));
 typedef double UnalignedDouble __attribute__((aligned(1), may_alias));
 typedef int16_t UnalignedInt16 __attribute__((aligned(1), may_alias));
+typedef int32_t UnalignedInt32 __attribute__((aligned(1), may_alias));
 typedef uint32_t UnalignedUint32 __attribute__((aligned(1), may_alias));
 typedef int64_t UnalignedInt64 __attribute__((aligned(1), may_alias));
 

@@ -26,6 +26,8 @@ KERNEL void decode_range(UnalignedFloat *output, Share share, ptrdiff_t start, p
             FOR_EACH_LANE(i) values[i] = mantissas[i] * unit;
         } else if (bits == 16) {
             FOR_EACH_LANE(i) values[i] = ((const UnalignedInt16 *)data)[i] * unit;
+        } else if (bits == 32) {
+            FOR_EACH_LANE(i) values[i] = ((const UnalignedInt32 *)data)[i] * unit;
         } else {
             FOR_EACH_LANE(i) values[i] = ((const UnalignedInt64 *)data)[i] * unit;
         }

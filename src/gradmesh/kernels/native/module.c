@@ -86,7 +86,7 @@ static Totals run_items(
 #define RUN_BLOCKS(name, size) RUN_ITEMS(name, count_blocks(size), size)
 
 static bool is_mantissa_width(double bits) {
-    return bits == 4 || bits == 8 || bits == 16 || bits == 64;
+    return bits == 4 || bits == 8 || bits == 16 || bits == 32 || bits == 64;
 }
 
 /* Its `data` is NULL, with an exception set, unless `encoded` has the blocks of `size` values. */

@@ -72,6 +72,8 @@ INLINE bool decode_block(uint64_t *restrict values, Share share, ptrdiff_t block
         FOR_EACH_VALUE(i) values[i] = (uint64_t)((const int8_t *)data)[i] << shift;
     } else if (bits == 16) {
         FOR_EACH_VALUE(i) values[i] = (uint64_t)((const UnalignedInt16 *)data)[i] << shift;
+    } else if (bits == 32) {
+        FOR_EACH_VALUE(i) values[i] = (uint64_t)((const UnalignedInt32 *)data)[i] << shift;
     } else {
         uint64_t used_bits = 0;
         FOR_EACH_VALUE(i) {
@@ -85,8 +87,8 @@ INLINE bool decode_block(uint64_t *restrict values, Share share, ptrdiff_t block
 }
 
 INLINE Offsets create_offsets(Share share, double dither) {
-    /* With 64 bits, an offset could change an integer, and rounding is negligible. */
-    Offsets offsets = {.unit = dither && share.data[0] < 64 ? 0x1p-32 : 0};
+    /* From 32 bits on, an offset could change an integer, and rounding is negligible. */
+    Offsets offsets = {.unit = dither && share.data[0] < 32 ? 0x1p-32 : 0};
     FOR_EACH_LANE(i) offsets.lanes[i] = generate_integer(5, i) + (int64_t)(dither * 0x1p32);
     return offsets;
 }
@@ -122,6 +124,8 @@ INLINE int64_t encode_block(
         FOR_EACH_VALUE(i) data[i] = round_to_integer(values[i]);
     } else if (bits == 16) {
         FOR_EACH_VALUE(i) ((UnalignedInt16 *)data)[i] = round_to_integer(values[i]);
+    } else if (bits == 32) {
+        FOR_EACH_VALUE(i) ((UnalignedInt32 *)data)[i] = round_to_integer(values[i]);
     } else {
         FOR_EACH_VALUE(i) ((UnalignedInt64 *)data)[i] = llrint(values[i]);
     }

@@ -36,8 +36,8 @@ class TrackingConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
     """The [tracking] table of a job."""
 
     smoothing: Annotated[float, Meta(ge=0, lt=1)] = 0.9
-    share_bits: Literal[4, 8, 16, 64] | None = None
-    table_bits: Literal[4, 8, 16, 64] | None = None
+    share_bits: Literal[4, 8, 16, 32, 64] | None = None
+    table_bits: Literal[4, 8, 16, 32, 64] | None = None
     overlap: bool = False
 
 
