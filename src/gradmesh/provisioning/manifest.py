@@ -103,8 +103,8 @@ class Manifest(Struct, frozen=True, kw_only=True):
         if self.job.model.kind == "external" and not self.job.tracking.share_bits:
             # Its features may be unscaled. Each row of a table has its own exponent.
             table_size = sum(t.row_count * t.width for t in self.tensors if t.is_sparse)
-            return TrackingConfig(
-                smoothing=self.job.tracking.smoothing,
+            return msgspec.structs.replace(
+                self.job.tracking,
                 share_bits=32 if size - table_size >= MIN_LARGE_SIZE else 64,
                 table_bits=self.job.tracking.table_bits
                 or (16 if table_size >= MIN_LARGE_SIZE else 64),

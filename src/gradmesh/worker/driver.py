@@ -124,7 +124,8 @@ class WorkerDriver(EndpointDriver):
         if self._outcome.done():
             return
         node, now = self._node, self._read_time()
-        for action in node.poll(now):
+        # The learner's thread would compete with the sends for the GIL, and delay other workers.
+        for action in sorted(node.poll(now), key=_is_learner_call):
             if isinstance(action, Send):
                 self._send_packet(action)
             elif isinstance(action, Compute):
@@ -228,6 +229,10 @@ class WorkerDriver(EndpointDriver):
         if not self._queues["commits"]:
             self.components.history_recorder.write_if_due()
         self.components.host.report_progress(progress, time.monotonic())
+
+
+def _is_learner_call(action: object) -> bool:
+    return isinstance(action, Compute) and action.queue == "learner"
 
 
 DriverFactory = Callable[[WorkerComponents], WorkerDriver]
