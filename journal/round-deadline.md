@@ -21,3 +21,30 @@ These options were compared by reasoning and by the simulated scenarios in `test
 
 With only twice the round's time for a worker that had just lost its connection, seeds 720010 and 720011 omitted honest workers of a small job that were
 dialing a new parent. A handshake takes longer than a round of 10 ms. They now get the slack too.
+
+## Second version: wait only for what the step would lose
+
+The first rule gave each of the last `f` workers twice the others' time. Simulations showed three faults. Unless stated, they have 30 workers in six sites,
+50 ms apart, and rounds of 0.63 s.
+
+| Fault | Before | Change | After |
+|---|---|---|---|
+| One honest worker of 20 has a round trip of 150 ms, and rounds take 12 ms | Its weight is 0.000, because each total is older than 4 steps on arrival | The 5 rounds that a total covers may take a liveness timeout | Weight 1.000, no step omits it, also at 600 ms and at 0.2 s a vector |
+| An aggregator's link takes 2 s a vector | 12.3 times the time, until the term ends | The leader hands over when rounds have become slow | 27 rounds are lost once |
+| A worker's sync takes 0.3 s | A leaf: 1.14 times. An aggregator: 1.34 times | A vote that becomes durable after its round stands in for the next one, and only a token bucket pays for waits on a worker with such a total | 1.03 for both, with the first rounds included |
+
+The first change is a real trade-off. An attacker can lengthen rounds of 12 ms to 0.4 s, and looks exactly like a distant honest worker.
+A lost worker is a wrong answer and a slow job is not, and jobs with rounds of 0.4 s or more pay nothing.
+
+What failed:
+
+- A burst of two liveness timeouts for one round. The workers then asked for a view change during the wait, and a dead uplink stalled the job for 5 s.
+- A token bucket for waits that end without the worker. Each new leader has a full one, so it bounds nothing when terms are short. The parent's evidence
+  that pushes still arrive does.
+- Up to 5 unacknowledged pushes on a link. An uplink of 1 s a vector then delivered each after 5 s, when it was too old, and the job ran 1.6 times as long. A push now waits for that of an earlier round.
+- I blamed the deadline when a narrow link still lost its worker. That worker was downloading a checkpoint which it was about to save itself, because a quorum had certified it first.
+  Every worker outside the fastest quorum could do that.
+
+On real processes, with rounds of 0.6 s and a job of 160, a gradient at 1/30 of the speed then still cost 1.35 to 1.49 times, and a sync of 1 s 1.59 times. The last 32 rounds
+needed fresh totals, and each waited for that worker. A late total does harm in proportion to the rate, so large jobs now accept one once the rate has decayed.
+Steady churn cost 1.19 to 1.43 times, because each kill and each return had a wait of one round. Neither has one now.

@@ -50,12 +50,14 @@ class Network:
 
     Attributes:
         isolated_site: Its `value` is the site whose packets are dropped, or -1.
+        site_rates: The bits per second of each site's links, which may be lowered at any time.
         sent_bytes: The IP bytes that each site has sent to other sites.
     """
 
     def __init__(self, site_count: int, link: Link) -> None:
         self.isolated_site = multiprocessing.RawValue("i", -1)
         self.sent_bytes = multiprocessing.RawArray("q", site_count)
+        self.site_rates = multiprocessing.RawArray("d", [link.bits_per_second] * site_count)
         self._link = link
         self._namespaces: list[int] = []
         self._devices: list[int] = []
@@ -83,7 +85,8 @@ class Network:
                 if is_connected and busy_until[site] - now < _MAX_QUEUE_SECONDS:
                     self.sent_bytes[source] += len(packet)
                     start = max(now, busy_until[site])
-                    busy_until[site] = start + 8 * len(packet) / link.bits_per_second
+                    rate = min(self.site_rates[source], self.site_rates[site])
+                    busy_until[site] = start + 8 * len(packet) / rate
                     delivery = busy_until[site] + link.delay_seconds, site, packet
                     draw = generator.random()
                     for _ in range((draw >= link.loss_rate) + (draw >= 1 - link.duplicate_rate)):

@@ -147,12 +147,18 @@ def test_a_worker_that_keeps_missing_rounds_is_awaited_at_growing_intervals():
 
 @pytest.mark.parametrize(
     ("worker_count", "position", "expected_age"),
-    [(19, 50, 0), (20, 50, 4), (20, 60, 0), (20, 190, 0)],
+    [(19, 50, 0), (20, 50, 4), (20, 60, 0), (20, 190, 4)],
 )
 def test_only_ordinary_rounds_of_large_jobs_use_stale_totals(worker_count, position, expected_age):
     log = JobLog(worker_count, 200, validation_rounds=20)
     log.append_rounds(position)
     assert log.plan.model_number - log.plan.min_model_number == expected_age
+
+
+def test_the_last_part_of_a_job_with_a_constant_rate_uses_no_stale_totals():
+    log = JobLog(20, 200, rate_factors=(1.0,))
+    log.append_rounds(190)
+    assert log.plan.min_model_number == log.plan.model_number
 
 
 def test_no_total_of_a_discarded_model_is_accepted():

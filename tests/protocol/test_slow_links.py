@@ -1,4 +1,4 @@
-"""A job waits for the workers behind a slow link, unless they are at most 5% of its members."""
+"""A job waits for the workers behind a slow link, unless they are few and very slow."""
 
 import pytest
 
@@ -32,7 +32,7 @@ def create_job(layout, rounds=100, network=None, **link):
     return SlowLinkSimulator(create_weight_test(settings, topology), distant_indexes, **link)
 
 
-@pytest.mark.parametrize("layout", ["worker", "candidate", "chain", "defended_site"])
+@pytest.mark.parametrize("layout", LAYOUTS)
 @pytest.mark.parametrize("link", [{"round_trip_seconds": 0.6}, {"vector_seconds": 0.2}], ids=str)
 def test_no_step_omits_a_worker_behind_a_slow_link(layout, link):
     finish_job(simulator := create_job(layout, **link))
@@ -93,15 +93,11 @@ def test_a_small_job_names_the_worker_whose_link_is_nearly_dead():
     assert simulator.workers[0].get_status().term.slow_workers == (3,)
 
 
-@pytest.mark.parametrize(
-    ("round_trip_seconds", "vector_seconds"), [(0.6, 0), (0.001, 0.2), (0.001, 1000)]
-)
-def test_one_slow_link_of_twenty_does_not_set_the_pace(round_trip_seconds, vector_seconds):
+def test_one_dead_link_of_twenty_is_awaited_only_once():
     simulator = create_job("defended_worker", 10_000, round_trip_seconds=0.001)
     run_to_position(simulator, 5)
     regular_count = count_rounds(simulator, 1)
-    simulator.round_trip_seconds = round_trip_seconds
-    simulator.limit_links(vector_seconds)
-    simulator.queue.run_for(1)
-    assert count_rounds(simulator, 1) > 0.8 * regular_count
+    simulator.limit_links(1000)
+    simulator.queue.run_for(1.25 * simulator.scenario.settings.network.liveness_timeout_seconds)
+    assert count_rounds(simulator, 3) > 0.8 * 3 * regular_count
     assert simulator.workers[0].get_status().term.slow_workers == (19,)

@@ -251,7 +251,7 @@ class Node:
             self._poll_roles(now)
             is_blocked = self._training.is_stalled and self._follower.needs_disk
             self._actions += self._outbox.send_packets(
-                self.roles, self._subtree, self.completion.finished_mask, now, is_blocked=is_blocked
+                self.roles, self._subtree, now, is_blocked=is_blocked
             )
         if commit := self._committer.poll(now):
             self._actions.append(commit)
@@ -269,11 +269,14 @@ class Node:
     def _subtree(self) -> Subtree:
         router = self.roles.router
         return Subtree(
-            router.subtree_mask, router.lagging_mask | self._training.is_lagging << self.index
+            router.subtree_mask,
+            router.lagging_mask | self._training.is_lagging << self.index,
+            router.silent_mask & ~self.roles.recent_mask,
         )
 
     def _create_context(self) -> RoundContext:
         state, election = self.state, self.election
+        round_sum = state.header and state.header.round_sum
         return RoundContext(
             self.settings,
             self.job_log.owner.parameter_count,
@@ -283,6 +286,7 @@ class Node:
             state.plan,
             state.clip_state,
             state.voter_mask & ~state.clip_state.barred_mask,
+            decode_mask(round_sum.contributors) if round_sum else 0,
         )
 
     def _handle_message(self, link: Link, message: Message, now: float) -> None:
@@ -434,7 +438,7 @@ class Node:
             self._files.delete_checkpoints(needed + own_digests, now)
         is_silent = now >= self._progressed_at + network.liveness_timeout_seconds
         self.waits.is_waiting = is_silent and not self._is_final
-        self.waits.update_state(roles, self._subtree, now)
+        self.waits.update_state(roles, self._subtree, self.completion.finished_mask, now)
         if is_silent:
             discovery.update_masks(self._log.head, is_recovering=self.reported_round is None)
         present_mask = discovery.reachable_mask if is_silent else self.state.voter_mask
@@ -490,7 +494,7 @@ class Node:
         if self._fetch_key != (key := (self._log.head, len(self._files.digests))):
             self._fetch_key = key
             sources = sorted(self.links.live_links, key=lambda link: link is not router.parent)
-            self._follower.poll(sources, now)
+            self._follower.poll(sources, training.will_save_checkpoint, now)
         is_fetching_base = self._follower.is_fetching_base
         training.poll(self.roles.inbox.context, router, now, is_fetching_base=is_fetching_base)
         if self.committed_state.plan.is_final and (self.replica.is_current or training.is_stalled):

@@ -44,15 +44,14 @@ class Outbox:
         self,
         roles: TermRoles,
         subtree: Subtree,
-        finished_mask: int,
         now: float,
         *,
         is_blocked: bool,
     ) -> Iterator[Send]:
         """A worker whose log `is_blocked` can relay nothing, so it announces no path."""
         links, log, router = self.links, self.log, roles.router
-        finished, path = encode_mask(finished_mask), None if is_blocked else router.path
-        state = replace(self.waits.state, term=roles.term, path=path, finished=finished)
+        path = None if is_blocked else router.path
+        state = replace(self.waits.state, term=roles.term, path=path)
         offered = state, subtree, log.public_head, self.notices.revision, self.gossip.poll(now)
         if offered != self._offered:
             self._offered = offered
@@ -71,8 +70,8 @@ class Outbox:
         self, link: Link, roles: TermRoles, state: PeerState, subtree: Subtree
     ) -> None:
         if link is roles.router.parent:
-            connected, lagging = map(encode_mask, subtree)
-            state = replace(state, subtree=connected, lagging=lagging, is_pulling=True)
+            connected, lagging, silent = map(encode_mask, subtree)
+            state = replace(state, subtree=connected, lagging=lagging, slow=silent, is_pulling=True)
         elif link is self.replicator.source:
             state = replace(state, is_pulling=True)
         if digests := self.vectors.list_missing_vectors(link):

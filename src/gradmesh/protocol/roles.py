@@ -79,19 +79,39 @@ class TermRoles:
         self.cosigner: Cosigner | None = None
         if append_entry:
             self.leader = Leader(
-                self.inbox, log, verifier, links, self.router, vectors, emit, append_entry
+                self.inbox,
+                log,
+                verifier,
+                links,
+                self.router,
+                vectors,
+                self.watchdog,
+                emit,
+                append_entry,
             )
             self.router.is_leading = True
         elif self.term and index in cosigners:
             self.cosigner = Cosigner(index, context, log, verifier, links, vectors, emit)
         # The workers that started the term count as connected while they dial their new parents.
-        self._dialing_mask = create_mask(item.index for item in requests) or context.present_mask
+        self._dialing_mask = create_mask(item.index for item in requests) or (
+            context.present_mask | context.contributor_mask
+        )
+        self._inherited_mask = self._dialing_mask
+        self._deposed_mask = bool(requests and context.head.term) << verifier.rosters.get_leader(
+            context.head.term
+        )
         self._dialing_until = now + network.link_timeout_seconds
         self._dialing_limit = now + network.liveness_timeout_seconds
 
     @property
     def deadline(self) -> float:
         return (self.leader or self.aggregator).deadline
+
+    @property
+    def recent_mask(self) -> int:
+        """The workers that have pushed lately, although perhaps to another parent."""
+        context = self.inbox.context
+        return context.present_mask * (context.head.term == self.term) | self._inherited_mask
 
     @property
     def has_closed_round(self) -> bool:
@@ -130,6 +150,7 @@ class TermRoles:
 
     def poll(self, subtree: Subtree, start_deadline: float, now: float) -> None:
         self.inbox.poll()
+        self._inherited_mask *= now < self._dialing_limit
         if self.leader:
             self._dialing_mask &= ~self.inbox.voted_mask if now < self._dialing_until else 0
             if (
@@ -138,7 +159,10 @@ class TermRoles:
             ):
                 # That worker may not have left its previous parent yet.
                 self._dialing_until = min(now + self._links.timeout_seconds, self._dialing_limit)
-            subtree = subtree._replace(connected_mask=subtree.connected_mask | self._dialing_mask)
+            subtree = subtree._replace(
+                connected_mask=subtree.connected_mask | self._dialing_mask,
+                silent_mask=subtree.silent_mask | self._deposed_mask,
+            )
             self.leader.poll(subtree, start_deadline, now)
         else:
             self.aggregator.poll(subtree, now)

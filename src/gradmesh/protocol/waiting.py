@@ -29,7 +29,10 @@ class WaitReport:
         """A new leader needs some rounds to name a worker again, so this has recent ones too."""
         return create_mask(self._slow_times)
 
-    def update_state(self, roles: TermRoles, subtree: Subtree, now: float) -> None:
+    def update_state(
+        self, roles: TermRoles, subtree: Subtree, finished_mask: int, now: float
+    ) -> None:
+        """Announcing each change of `finished_mask` at once would take n packets on each link."""
         leader, parent = roles.leader, roles.router.parent
         if leader:
             has_quorum = roles.inbox.context.roster.is_quorum(subtree.connected_mask)
@@ -56,7 +59,10 @@ class WaitReport:
             self.state = PeerState(0, wait_reason="quorum" if self.is_waiting else None)
         recovering = encode_mask(self._discovery.recovering_mask)
         self.state = replace(
-            self.state, recovering=recovering, reachable=self._discovery.reachable_masks
+            self.state,
+            recovering=recovering,
+            reachable=self._discovery.reachable_masks,
+            finished=encode_mask(finished_mask),
         )
         times = self._slow_times | dict.fromkeys(list_indexes(decode_mask(self.state.slow)), now)
         self._slow_times = {

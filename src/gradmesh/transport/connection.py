@@ -32,6 +32,18 @@ _SOCKET_OPTIONS = (
     # The local port of a dialed connection must not prevent a restarted worker from listening.
     (socket.SOL_SOCKET, socket.SO_REUSEADDR, 1),
 )
+# Linux 6.15 added these three, and the socket module has no names for them.
+_TCP_RTO_MAX_MS, _TCP_RTO_MIN_US, _TCP_DELACK_MAX_US = 44, 45, 46
+# A kernel may refuse any of these. journal/long-links.md has the gain of each.
+_TUNING_OPTIONS = (
+    # Unlike CUBIC, it neither slows down after a random loss nor starts again after a pause.
+    (socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"bbr"),
+    # By default, the loss of a message's last packet costs at least 200 ms.
+    (socket.IPPROTO_TCP, _TCP_RTO_MIN_US, 20_000),
+    (socket.IPPROTO_TCP, _TCP_DELACK_MAX_US, 10_000),
+    # By default, a connection stays silent after an outage for up to as long as that lasted.
+    (socket.IPPROTO_TCP, _TCP_RTO_MAX_MS, 1000),
+)
 
 
 class Connection(asyncio.Protocol):
@@ -144,6 +156,9 @@ class Connection(asyncio.Protocol):
         timeout_option = socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, timeout_milliseconds
         for option in (*_SOCKET_OPTIONS, timeout_option):
             transport.get_extra_info("socket").setsockopt(*option)
+        for tuning_option in _TUNING_OPTIONS:
+            with suppress(OSError):
+                transport.get_extra_info("socket").setsockopt(*tuning_option)
         # A client's first TLS step produces its opening message.
         self.data_received(b"")
 

@@ -36,6 +36,7 @@ class Link:
         is_needed: Whether this worker has had a use for it, other than gossip, in this tick.
         needed_at: When either end last had one.
         receiving_at: When a part of a large packet last arrived.
+        pushed_at: When a push last arrived, of any round.
         retry_at: When to probe, to learn whether an unacknowledged packet was lost.
     """
 
@@ -43,10 +44,12 @@ class Link:
         self.peer = peer
         self.is_dialed = is_dialed
         self.heard_at = self.sent_at = self.receiving_at = self.needed_at = -math.inf
+        self.pushed_at = -math.inf
         self.asked_at = self.retry_at = math.inf
         self.retry_seconds = 0.0
         self.needs_probe = self.needs_packet = self.is_needed = False
         self._sequence = 0
+        self._sent_head = EntryId()
         self._incarnation: int | None = None
         self._outgoing: list[tuple[Hashable, Message]] = []
         self._acknowledgments: list[int] = []
@@ -65,8 +68,12 @@ class Link:
         return self._keys.get(slot)
 
     def has_delivered(self, slot: Hashable, key: Hashable) -> bool:
+        return self._keys.get(slot) == key and not self.count_pending_messages(slot)
+
+    def count_pending_messages(self, slot: Hashable) -> int:
+        """Count those that are offered or sent, and not acknowledged."""
         pending = chain(self._outgoing, *self._unacknowledged.values())
-        return self._keys.get(slot) == key and all(item[0] != slot for item in pending)
+        return sum(item[0] == slot for item in pending)
 
     def offer_message(self, slot: Hashable, key: Hashable, message: Message) -> None:
         if self._keys.get(slot) != key:
@@ -99,6 +106,10 @@ class Link:
             if type(message) not in _ORDERED_TYPES
             or self._is_newest(type(message), packet.sequence)
         ]
+        if any(type(message) is Submission for message in messages):
+            # No entry will soon acknowledge a late push, and the next one waits for that.
+            self.needs_packet |= packet.head != self._sent_head
+            self.pushed_at = now
         return messages, has_loss
 
     def acknowledge_packet(self, sequence: int) -> None:
@@ -139,7 +150,7 @@ class Link:
                 keys = [(slot, self._keys.get(slot)) for slot, _ in group]
                 self._unacknowledged[self._sequence] = keys
         if packets:
-            first = packets[0]
+            first, self._sent_head = packets[0], head
             first.answered, first.is_ordered = self._answer
             first.acknowledged = tuple(self._received if first.answered else self._acknowledgments)
             first.is_probe = self.needs_probe

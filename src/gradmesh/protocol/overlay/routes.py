@@ -26,6 +26,7 @@ class Router:
         path: Its ancestors, which are none for the leader. None while it has no parent.
         subtree_mask: This worker, and all that push through it, or did in their latest term.
         lagging_mask: Those below it that are known to have no total in time.
+        silent_mask: Those below it whose parents have had no push for a liveness timeout.
         suspects: The workers that it takes as its parent only if there is no other.
         is_leading: Whether it is the root. It is False once the leader has resigned.
     """
@@ -59,7 +60,7 @@ class Router:
         self.parent: Link | None = None
         self.path: Path = None
         self.children: dict[int, Link] = {}
-        self.subtree_mask, self.lagging_mask = 1 << index, 0
+        self.subtree_mask, self.lagging_mask, self.silent_mask = 1 << index, 0, 0
 
     def update_routes(self, now: float) -> None:
         if self.is_leading:
@@ -70,7 +71,8 @@ class Router:
             self._searched_peers = []
         elif not self._searched_peers:
             self._search_parents()
-        self.children, self.subtree_mask, self.lagging_mask = {}, 1 << self._index, 0
+        self.children, self.subtree_mask = {}, 1 << self._index
+        self.lagging_mask = self.silent_mask = 0
         for link in self._links.live_links:
             if (
                 link.state.subtree
@@ -80,6 +82,8 @@ class Router:
                 self.children[link.peer] = link
                 self.subtree_mask |= (mask := decode_mask(link.state.subtree))
                 self.lagging_mask |= mask & decode_mask(link.state.lagging)
+                is_silent = now >= link.pushed_at + 2 * self._links.timeout_seconds
+                self.silent_mask |= mask if is_silent else mask & decode_mask(link.state.slow)
 
     def restore_parent(self, head_index: int, now: float) -> bool:
         """Return to a planned parent that has caught up. Call it between two rounds.

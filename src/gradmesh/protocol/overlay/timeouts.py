@@ -14,7 +14,12 @@ _MIN_RETRY_SECONDS = 0.002
 
 
 class Timeouts:
-    """`round_seconds` is the duration of a typical round."""
+    """The state of one process.
+
+    Attributes:
+        round_seconds: The duration of a typical round.
+        inherited_seconds: What a round may take, because those before this term did, or None.
+    """
 
     def __init__(self, network: NetworkConfig) -> None:
         self._network = network
@@ -22,6 +27,7 @@ class Timeouts:
         self._backoff_seconds = 0.0
         self._lossy_round_count = 0
         self.round_seconds = _INITIAL_ROUND_SECONDS
+        self.inherited_seconds: float | None = None
 
     @property
     def leader_seconds(self) -> float:
@@ -51,6 +57,12 @@ class Timeouts:
             self._backoff_seconds, max(seconds, 0.9 * self._backoff_seconds)
         )
         self._lossy_round_count = max(0, self._lossy_round_count - 1)
+
+    def start_term(self) -> None:
+        """If rounds have become longer for good, each term tolerates twice as much."""
+        if self._durations:
+            limit = 2 * max(self.round_seconds, self.inherited_seconds or 0.0)
+            self.inherited_seconds = min(self._durations[-1], limit)
 
     def record_loss(self) -> None:
         self._lossy_round_count = 2 * _SAMPLE_COUNT

@@ -1,4 +1,4 @@
-"""When a worker leaves a parent that answers its probes, or asks to replace such a leader."""
+"""When a worker leaves a parent that answers its probes, and when a term ends early."""
 
 import math
 
@@ -14,6 +14,8 @@ _OMISSIONS_PER_LEVEL = 3
 _SPARE_ENTRY_COUNT = 32
 # A leader that names more slow workers than it may omit gets this much more time.
 _STRAGGLER_FACTOR = 3
+# A round is slow beyond this multiple of the expected time, plus a fraction of a link timeout.
+_SLOW_ROUND_FACTOR, _SLOW_ROUND_TIMEOUTS = 1.25, 0.125
 
 
 class Watchdog:
@@ -37,11 +39,15 @@ class Watchdog:
         self._has_timed_out = False
         self._suspected_at = self._behind_at = -math.inf
         self._behind_key: object = None
+        self._compute_seconds = self._lost_seconds = 0.0
         self._resign_at = now + network.liveness_timeout_seconds
+        timeouts.start_term()
 
     def check_entry(self, header: Header, present_mask: int, *, has_pushed: bool) -> None:
         """Notice a parent that drops this worker's pushes, and a leader that omits or stays."""
         election, roster = self._election, self._election.roster
+        if header.round_sum:
+            self._compute_seconds = header.round_sum.compute_seconds
         if not roster.is_defended or header.term != election.term:
             return
         if not self._entry_count:
@@ -103,6 +109,22 @@ class Watchdog:
         if is_stalled := now >= closed_at + self._timeouts.leader_seconds:
             self._record_timeout()
         return is_stalled or now >= self._resign_at
+
+    def must_hand_over(self, round_seconds: float) -> bool:
+        """For the leader, in each round. `round_seconds` excludes the wait for the last `f`.
+
+        A slow worker delays a whole subtree while it has a role. In the next term it is a leaf,
+        where it misses rounds, and so gets no role again.
+        """
+        timeouts, timeout = self._timeouts, self._network.link_timeout_seconds
+        if timeouts.inherited_seconds is None:
+            # All known rounds may have been slow.
+            expected = min(timeouts.round_seconds, 2 * self._compute_seconds)
+        else:
+            expected = max(timeouts.round_seconds, timeouts.inherited_seconds)
+        excess = round_seconds - _SLOW_ROUND_FACTOR * expected - _SLOW_ROUND_TIMEOUTS * timeout
+        self._lost_seconds = max(0.0, self._lost_seconds + excess)
+        return self._election.roster.attacker_count > 0 and self._lost_seconds > expected + timeout
 
     def _record_timeout(self, extra_seconds: float = 0.0) -> None:
         if not self._has_timed_out:

@@ -103,14 +103,18 @@ class Follower:
             needed += reversed(state.plan.list_certified_checkpoints())
         return [*needed, *filter(None, [committer.hard_state.base, committer.durable_state.base])]
 
-    def poll(self, sources: Iterable[Link], now: float) -> None:
+    def poll(
+        self, sources: Iterable[Link], is_imminent: Callable[[EntryId], bool], now: float
+    ) -> None:
+        """`is_imminent` selects the checkpoints that this worker is about to save itself."""
         head, files = self._log.head, self._files
         self._offers = {
             peer: offer
             for peer, offer in self._offers.items()
             if offer.checkpoint.entry.is_newer_than(head)
         }
-        files.fetch_checkpoints(self.list_needed_checkpoints(), sources, now)
+        needed = [item for item in self.list_needed_checkpoints() if not is_imminent(item.entry)]
+        files.fetch_checkpoints(needed, sources, now)
         for peer, offer in self._offers.items():
             if offer.checkpoint.digest in files.digests and not self._is_installing:
                 self._is_installing = True

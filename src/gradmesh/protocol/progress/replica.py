@@ -104,6 +104,14 @@ class Replica:
             and update.checkpoint.digest not in self._files.digests
         )
 
+    def will_save_checkpoint(self, entry: EntryId) -> bool:
+        """Return whether it is writing that after `entry`, or has few entries to apply first."""
+        if entry in self._own:
+            return self._own[entry] is None
+        if not (self.entry and self._own and all(map(self._log.has_entry, (self.entry, entry)))):
+            return False
+        return 0 <= entry.index - self.entry.index <= MAX_REPLAYED_COUNT
+
     def list_own_digests(self) -> list[bytes] | None:
         """Return those of its checkpoints that the plan lists, or None while one is written."""
         indexes = {checkpoint.index for checkpoint in self._job_log.state.plan.checkpoints}

@@ -7,6 +7,7 @@ from gradmesh.protocol.progress.replica import MAX_REPLAYED_COUNT, Replica
 from gradmesh.protocol.reduce.context import RoundContext
 from gradmesh.protocol.reduce.contributor import Contributor, Pace
 from gradmesh.protocol.wire.actions import ActionSink
+from gradmesh.protocol.wire.entries import EntryId
 
 
 class Training:
@@ -38,6 +39,9 @@ class Training:
     def is_idle(self) -> bool:
         """Whether the learner has the state at the head, and no call in progress."""
         return self._replica.is_current and not self._contributor.is_computing
+
+    def will_save_checkpoint(self, entry: EntryId) -> bool:
+        return not self.is_stalled and self._replica.will_save_checkpoint(entry)
 
     def poll(
         self, context: RoundContext, router: Router, now: float, *, is_fetching_base: bool

@@ -12,7 +12,7 @@ from gradmesh.protocol.progress.ledger import Ledger, RestoreUpdate, StepUpdate
 from gradmesh.protocol.progress.participation import WORKER_TYPE, Participation
 from gradmesh.protocol.progress.repairs import RepairPlanner, is_small_job
 from gradmesh.protocol.progress.retention import Snapshot
-from gradmesh.protocol.progress.schedule import is_last_part
+from gradmesh.protocol.progress.schedule import compute_factor, is_last_part
 from gradmesh.protocol.progress.tables import Flags, copy_table
 from gradmesh.protocol.wire.actions import Log
 from gradmesh.protocol.wire.entries import Header, RoundSum
@@ -116,7 +116,11 @@ class _TransitionBuilder:
         ledger.expected_repair_rounds *= is_running
         ledger.remaining_rounds = settings.rounds - position + ledger.expected_repair_rounds
         ledger.needs_validation = is_running and stopping.is_validation_due(settings, position)
-        is_synchronous = ledger.needs_validation or is_last_part(settings, position)
+        is_synchronous = ledger.needs_validation
+        if position < settings.rounds and is_last_part(settings, position):
+            # A late total does harm in proportion to the steps that it has missed.
+            lag = compute_factor(settings, position) * settings.max_total_age
+            is_synchronous |= lag > 1 or is_small_job(workers)
         # A small job is reproducible until a worker is too slow even for one minibatch a round.
         max_age = settings.max_total_age
         if is_small_job(workers):

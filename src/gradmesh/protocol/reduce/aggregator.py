@@ -7,8 +7,8 @@ from gradmesh.protocol.overlay.links import Link
 from gradmesh.protocol.overlay.routes import Router
 from gradmesh.protocol.reduce.deadlines import (
     Subtree,
+    SumDeadline,
     find_expected_workers,
-    find_median_deadline,
     scale_time,
 )
 from gradmesh.protocol.reduce.inbox import Inbox
@@ -17,7 +17,6 @@ from gradmesh.protocol.reduce.summing import compute_sum
 from gradmesh.protocol.reduce.validity import select_pushes
 from gradmesh.protocol.wire.actions import ActionSink, Compute
 from gradmesh.protocol.wire.entries import EntryId
-from gradmesh.protocol.wire.masks import create_mask
 from gradmesh.protocol.wire.messages import Submission
 from gradmesh.protocol.wire.pushes import Push
 from gradmesh.protocol.wire.vectors import Vector
@@ -34,6 +33,7 @@ class Aggregator:
         self._inbox = inbox
         self._router = router
         self._emit = emit
+        self._first_deadline = SumDeadline(inbox)
         self._round: tuple[int, EntryId] | None = None
         self._revision = self._answered_mask = 0
         self._summed_at = 0.0
@@ -41,11 +41,12 @@ class Aggregator:
         self._submission: Submission | None = None
         self._parent: int | None = None
         self._submission_count = 0
+        self._offered_head = EntryId()
         self.deadline = math.inf
 
     def poll(self, subtree: Subtree, now: float) -> None:
         inbox, link, self.deadline = self._inbox, self._router.parent, math.inf
-        if link is None or self._is_summing or not inbox.voted_mask:
+        if link is None or self._is_summing or not (inbox.voted_mask or inbox.has_late_vote):
             return
         is_first = self._round != (link.peer, inbox.context.head)
         if not is_first and inbox.revision == self._revision:
@@ -53,6 +54,8 @@ class Aggregator:
         if self._router.children and now < (deadline := self._find_deadline(subtree, is_first)):
             self.deadline = deadline
             return
+        if is_first and self._router.children:
+            self._first_deadline.record_sum(find_expected_workers(inbox, subtree), now)
         self._round, self._revision = (link.peer, inbox.context.head), inbox.revision
         self._answered_mask, self._summed_at = inbox.answered_mask, now
         self._sum_pushes(inbox.list_pushes(link.peer, self._router.children), link.peer, now)
@@ -69,22 +72,22 @@ class Aggregator:
         )
 
     def offer_push(self, link: Link) -> None:
-        """A narrow link must not queue the pushes of rounds that have ended."""
+        """A narrow link must not queue pushes, so one for an earlier round has to arrive first."""
         submission, context = self._submission, self._inbox.context
+        if self._offered_head != context.head and link.count_pending_messages("push"):
+            return
         if submission and link.peer == self._parent and submission.push.head == context.head:
+            self._offered_head = context.head
             link.offer_message("push", (context.term, self._submission_count), submission)
 
     def _find_deadline(self, subtree: Subtree, is_first: bool) -> float:
         inbox = self._inbox
-        expected_mask = find_expected_workers(inbox.context, subtree)
+        expected_mask = find_expected_workers(inbox, subtree)
         is_complete = not expected_mask & ~inbox.answered_mask
         if is_complete and (is_first or expected_mask & ~self._answered_mask):
             return -math.inf
         if is_first:
-            # A child can claim a subtree that it does not have.
-            child_mask = expected_mask & create_mask(self._router.children)
-            masks = filter(None, (expected_mask, child_mask))
-            return min((find_median_deadline(inbox, mask) for mask in masks), default=-math.inf)
+            return self._first_deadline.find_deadline(expected_mask, list(self._router.children))
         limit = self._summed_at + inbox.context.settings.network.link_timeout_seconds
         return min(scale_time(inbox, self._summed_at), limit)
 

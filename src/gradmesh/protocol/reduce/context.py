@@ -16,6 +16,7 @@ class RoundContext:
 
     Attributes:
         present_mask: The voters of `head` that are not barred. Only they get roles in a new term.
+        contributor_mask: The workers in the sum of `head`, including those with a stale total.
     """
 
     settings: ProtocolSettings
@@ -26,6 +27,7 @@ class RoundContext:
     plan: RoundPlan
     clip_state: ClipState
     present_mask: int = 0
+    contributor_mask: int = 0
 
     @property
     def layout(self) -> VectorLayout:

@@ -1,36 +1,47 @@
 """How long a round stays open. No rule depends on why a worker is late.
 
-All deadlines are multiples of a time since the round's start. So an aggregator's deadline precedes
-its parent's in a tree of any depth. journal/round-deadline.md compares the alternatives.
+A late worker whose previous total can stand in for its next one delays a round only out of a
+bounded slack. Any other would be absent from the step, so it gets more time. Multiples count from
+the round's start, so an aggregator's deadline precedes its parent's in a tree of any depth.
+journal/round-deadline.md compares the alternatives.
 """
 
 import math
 from typing import NamedTuple
 
+from gradmesh.protocol.consensus.roster import count_attackers
 from gradmesh.protocol.overlay.links import LinkTable
 from gradmesh.protocol.reduce.context import RoundContext
 from gradmesh.protocol.reduce.inbox import Inbox
-from gradmesh.protocol.wire.masks import list_indexes
+from gradmesh.protocol.wire.masks import create_mask, list_indexes
 
 DEADLINE_FACTOR = 2
 # A worker that keeps up by repeating its total needs this much longer for a fresh one.
 _FRESH_DEADLINE_FACTOR = 6
-# The fraction of the job's time that the leader may spend on pauses of punctual workers.
+# The fraction of the job's time that a parent may spend on pauses of punctual workers.
 _SLACK_FRACTION = 0.05
 
 
 class Subtree(NamedTuple):
-    """The workers that push through one, and those of them known to have no total in time."""
+    """The workers that push through one.
+
+    Attributes:
+        lagging_mask: Those that are known to have no total in time.
+        silent_mask: Those that have missed a round, and not pushed for a liveness timeout.
+    """
 
     connected_mask: int
     lagging_mask: int
+    silent_mask: int
 
 
-def find_expected_workers(context: RoundContext, subtree: Subtree) -> int:
+def find_expected_workers(inbox: Inbox, subtree: Subtree) -> int:
     """Without a tolerated attacker, that is everybody who makes progress."""
+    context = inbox.context
     mask = subtree.connected_mask & ~subtree.lagging_mask & context.roster.mask
-    is_selective = context.roster.attacker_count and context.needs_totals
-    return mask & context.plan.awaited_mask if is_selective else mask
+    if context.roster.attacker_count and context.needs_totals:
+        mask &= context.plan.awaited_mask | context.contributor_mask
+    return mask
 
 
 def scale_time(inbox: Inbox, time: float, factor: float = DEADLINE_FACTOR) -> float:
@@ -43,60 +54,119 @@ def find_median_deadline(inbox: Inbox, mask: int) -> float:
     return scale_time(inbox, arrival.time) if arrival else math.inf
 
 
-class RoundDeadline:
-    """The leader's rule, for one term.
+class Slack:
+    """A token bucket of the time for which a parent waits for its last workers, in one term.
 
-    A scheduler or a collector pauses a healthy process for longer than a short round. So a worker
-    that voted in the previous round is awaited beyond the deadline, out of a bounded slack.
+    A scheduler or a collector pauses a healthy process for longer than a short round. A worker
+    that is late in every round empties the bucket, misses a round, and is then no longer punctual.
     """
+
+    def __init__(self, context: RoundContext) -> None:
+        self.seconds = self._max_seconds = context.settings.network.link_timeout_seconds / 2
+
+    def record_round(self, started_at: float, reported_at: float, now: float) -> None:
+        """The wait for the last workers began at `reported_at`."""
+        reported_at = min(reported_at, now)
+        usual_seconds = reported_at - started_at
+        seconds = max(0.0, self.seconds - (now - reported_at)) + _SLACK_FRACTION * usual_seconds
+        self.seconds = min(seconds, max(self._max_seconds, usual_seconds))
+
+
+class SumDeadline:
+    """An aggregator's rule for the first sum of each round, for one term."""
+
+    def __init__(self, inbox: Inbox) -> None:
+        self._inbox = inbox
+        self._slack = Slack(inbox.context)
+
+    def find_deadline(self, expected_mask: int, child_indexes: list[int]) -> float:
+        inbox, context = self._inbox, self._inbox.context
+        # A child can claim a subtree that it does not have.
+        masks = filter(None, (expected_mask, expected_mask & create_mask(child_indexes)))
+        deadline = min((find_median_deadline(inbox, mask) for mask in masks), default=-math.inf)
+        if context.roster.attacker_count:
+            is_pause = expected_mask & context.present_mask & ~inbox.answered_mask
+            slack_seconds = self._slack.seconds if is_pause else 0.0
+            deadline = min(deadline, self._find_report_time(expected_mask) + slack_seconds)
+        return deadline
+
+    def record_sum(self, expected_mask: int, now: float) -> None:
+        self._slack.record_round(self._inbox.started_at, self._find_report_time(expected_mask), now)
+
+    def _find_report_time(self, mask: int) -> float:
+        """Return when all but the last 5% of the workers had answered."""
+        count = mask.bit_count()
+        arrival = self._inbox.find_arrival(mask, max(1, count - 1 - count_attackers(count)))
+        return arrival.time if arrival else math.inf
+
+
+class RoundDeadline:
+    """The leader's rule, for one term."""
 
     def __init__(self, inbox: Inbox, links: LinkTable) -> None:
         self._inbox = inbox
         self._links = links
         self._network = inbox.context.settings.network
-        self._slack_seconds = self._max_slack_seconds = self._network.link_timeout_seconds / 2
+        self._slack = Slack(inbox.context)
+        self._closed_at = math.inf
+        self._pace_deadline = inbox.started_at + self._network.liveness_timeout_seconds
         self.start_round()
 
     def start_round(self) -> None:
-        self._reported_at = self._slack_from = math.inf
+        plan, started_at = self._inbox.context.plan, self._inbox.started_at
+        self._reported_at, timeout = math.inf, self._network.liveness_timeout_seconds
+        # The rounds in which one total is usable may together take a timeout.
+        deadline = max(self._pace_deadline, started_at) + timeout / (
+            1 + plan.fresh_model_number - plan.min_model_number
+        )
+        self._pace_deadline = min(deadline, started_at + timeout)
 
-    def close_round(self, now: float) -> None:
-        slack_seconds = self._slack_seconds - max(0.0, now - self._slack_from)
-        slack_seconds += _SLACK_FRACTION * (now - self._inbox.started_at)
-        self._slack_seconds = min(max(0.0, slack_seconds), self._max_slack_seconds)
+    def close_round(self, now: float) -> float:
+        """Return the time from the previous call until the leader and all but `f` had answered."""
+        context = self._inbox.context
+        own = self._inbox.find_arrival(1 << context.roster.get_leader(context.term), 1)
+        self._slack.record_round(self._inbox.started_at, self._reported_at, now)
+        closed_at, self._closed_at = self._closed_at, now
+        return max(0.0, min(max(self._reported_at, own.time if own else now), now) - closed_at)
 
     def find_deadline(self, subtree: Subtree, now: float) -> float:
         """Call it once a quorum has answered."""
         inbox, context = self._inbox, self._inbox.context
-        roster, plan = context.roster, context.plan
-        missing_mask = find_expected_workers(context, subtree) & ~inbox.answered_mask
-        if missing_mask.bit_count() > roster.attacker_count:
+        missing_mask = find_expected_workers(inbox, subtree) & ~inbox.answered_mask
+        if missing_mask.bit_count() > context.roster.attacker_count:
             # An attacker can claim a subtree that it does not have.
-            limit = find_median_deadline(inbox, roster.mask) + self._network.start_timeout_seconds
-            return limit if roster.is_defended else math.inf
+            limit = find_median_deadline(inbox, context.roster.mask)
+            limit += self._network.start_timeout_seconds
+            return limit if context.roster.is_defended else math.inf
         self._reported_at = min(self._reported_at, inbox.answered_at)
         if not missing_mask:
-            # A worker that is not connected may be changing its parent.
-            absent_mask = plan.awaited_mask & context.present_mask & ~inbox.answered_mask
-            if not (absent_mask := absent_mask & roster.mask):
-                return -math.inf
-            accepted = (self._links.get_link(i, is_dialed=False) for i in list_indexes(absent_mask))
-            is_lost = all(k.state.subtree and k not in self._links.live_links for k in accepted)
-            if is_lost and roster.attacker_count:
-                return -math.inf
-            self._slack_from = scale_time(inbox, self._reported_at)
-            if now < self._slack_from or not self._may_run(
-                absent_mask & ~subtree.connected_mask, now
-            ):
-                return self._slack_from
-            return self._reported_at + self._slack_seconds
-        is_fresh = plan.min_model_number == plan.fresh_model_number
-        factor = _FRESH_DEADLINE_FACTOR if is_fresh else DEADLINE_FACTOR
-        self._slack_from = scale_time(inbox, self._reported_at, factor)
+            return self._find_disconnection_deadline(subtree, now)
         is_pause = missing_mask & context.present_mask & ~inbox.voted_mask
-        return self._slack_from + (self._slack_seconds if is_pause else 0.0)
+        deadline = self._reported_at + (self._slack.seconds if is_pause else 0.0)
+        absent_mask = missing_mask & ~inbox.find_workers_with_totals()
+        is_fresh = context.plan.min_model_number == context.plan.fresh_model_number
+        # A worker that returns needs no wait if the next round can use its total.
+        if absent_mask if is_fresh else absent_mask & context.contributor_mask:
+            factor = _FRESH_DEADLINE_FACTOR if is_fresh else DEADLINE_FACTOR
+            deadline = max(deadline, scale_time(inbox, self._reported_at, factor))
+        if absent_mask & ~subtree.silent_mask:
+            # However short the rounds, no worker that answers within a liveness timeout is absent.
+            deadline = max(deadline, self._pace_deadline)
+        return deadline
 
-    def _may_run(self, mask: int, now: float) -> bool:
+    def _find_disconnection_deadline(self, subtree: Subtree, now: float) -> float:
+        """A worker that is not connected may be changing its parent."""
+        inbox, context = self._inbox, self._inbox.context
+        absent_mask = context.plan.awaited_mask & context.present_mask & context.roster.mask
+        if not (absent_mask := absent_mask & ~inbox.answered_mask):
+            return -math.inf
+        deadline = scale_time(inbox, self._reported_at)
+        if not self._may_run(absent_mask & ~subtree.connected_mask, self._reported_at, now):
+            # A dial may have failed long ago, and a small job must omit no worker for that.
+            return -math.inf if context.roster.attacker_count else deadline
+        return max(deadline, self._reported_at + self._slack.seconds)
+
+    def _may_run(self, mask: int, since: float, now: float) -> bool:
         """Probe the workers in `mask`, and return False once all have refused or are silent."""
         links, context, may_run = self._links, self._inbox.context, False
         for peer in list_indexes(mask):
@@ -104,9 +174,11 @@ class RoundDeadline:
             can_probe = context.roster.membership.can_dial(
                 context.roster.get_leader(context.term), peer
             )
-            is_closed = not (can_probe or accepted in links.live_links)
+            # Only a small job waits for a child to dial again after a reset.
+            may_redial = can_probe and not context.roster.attacker_count
+            is_closed = not (may_redial or accepted in links.live_links)
             is_silent = is_closed or now >= accepted.heard_at + links.timeout_seconds
             may_run |= links.is_responsive(peer, now) and not (accepted.state.subtree and is_silent)
-            if can_probe and dialed.sent_at < self._slack_from:
+            if can_probe and dialed.sent_at < since:
                 links.request_probe(dialed)
         return may_run

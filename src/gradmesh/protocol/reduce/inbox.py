@@ -9,7 +9,12 @@ from msgspec.structs import replace
 from gradmesh.protocol.reduce.checks import SumChecker
 from gradmesh.protocol.reduce.context import RoundContext
 from gradmesh.protocol.reduce.summaries import SumHistory, attach_averages
-from gradmesh.protocol.reduce.validity import is_usable_push, list_current_votes, verify_push
+from gradmesh.protocol.reduce.validity import (
+    is_usable_push,
+    is_usable_total,
+    list_current_votes,
+    verify_push,
+)
 from gradmesh.protocol.wire.actions import ActionSink, Compute, Log
 from gradmesh.protocol.wire.entries import EntryId
 from gradmesh.protocol.wire.masks import create_mask
@@ -30,6 +35,7 @@ class Inbox:
 
     Attributes:
         started_at: When this worker got the round's entry, or entered the term.
+        has_late_vote: Whether an own vote for an earlier round became durable in this one.
         revision: Rises whenever the result of `list_pushes` changes.
     """
 
@@ -49,6 +55,7 @@ class Inbox:
         self.history = SumHistory(index)
         self._unverified: dict[int, Push] = {}
         self._verified: dict[int, Push] = {}
+        self._own: tuple[Vote, Vector | None] = _NO_VOTE, None
         self._is_verifying = False
         self._duplicate_mask = self._excluded_mask = self.revision = 0
         self.start_round(context, now)
@@ -60,13 +67,16 @@ class Inbox:
 
     @property
     def own_vector(self) -> Vector | None:
-        return self._own[1]
+        """That of a vote which became durable in this round."""
+        return self._own[1] if self.has_late_vote or self.voted_mask >> self._index & 1 else None
 
     def start_round(self, context: RoundContext, now: float) -> None:
         self.context, self.started_at = context, now
         self.history.start_round(context)
         self._verified = {i: p for i, p in self._verified.items() if is_usable_push(context, p)}
-        self._own: tuple[Vote, Vector | None] = _NO_VOTE, None
+        if not self._has_usable_total(self._own[0]):
+            self._own = _NO_VOTE, None
+        self.has_late_vote = False
         self._arrivals = [_Arrival(now, 0)]
         self.voted_mask = self.answered_mask = 0
         self.revision += 1
@@ -81,6 +91,9 @@ class Inbox:
         if (vote.term, vote.head) == (self.context.term, self.context.head):
             self._own = vote, vector
             self._count_votes({self._index: vote}, now)
+        elif self._has_usable_total(vote):
+            self._own, self.has_late_vote = (vote, vector), True
+            self.revision += 1
 
     def receive_push(self, push: Push) -> None:
         if not push.mask & self._excluded_mask:
@@ -97,6 +110,12 @@ class Inbox:
     def find_answered_workers(self, time: float) -> int:
         return next(a.answered_mask for a in reversed(self._arrivals) if a.time <= time)
 
+    def find_workers_with_totals(self) -> int:
+        """Return those whose verified push has a total that the round can use, stale or not."""
+        pushes = self._verified.values()
+        mask = create_mask(i for push in pushes for i, vote in push.votes.items() if vote.total)
+        return mask | bool(self._own[0].total) << self._index
+
     def list_pushes(self, parent: int, children: Container[int]) -> list[Push]:
         """The first is the own one. A worker that has left may be pushing to another parent."""
         (vote, vector), head = self._own, self.context.head
@@ -109,7 +128,7 @@ class Inbox:
 
     def list_votes(self) -> dict[int, Vote]:
         votes = list_current_votes(self.context, list(self._verified.values()))
-        return votes | ({} if self._own[0] is _NO_VOTE else {self._index: self._own[0]})
+        return votes | ({self._index: self._own[0]} if self.voted_mask >> self._index & 1 else {})
 
     def poll(self) -> None:
         """A push for an entry that this worker lacks waits for it."""
@@ -122,6 +141,13 @@ class Inbox:
             self._is_verifying = True
             run = partial(self._find_errors, pushes, self.context)
             self._emit(Compute("vectors", run, partial(self._finish_verification, pushes)))
+
+    def _has_usable_total(self, vote: Vote) -> bool:
+        """An own vote for an earlier round stands in for the next one, as a child's does."""
+        is_same_term, total = vote.term == self.context.term, vote.total
+        return (
+            is_same_term and total is not None and is_usable_total(self.context, self._index, total)
+        )
 
     def _find_errors(self, pushes: list[Push], context: RoundContext) -> dict[int, str]:
         errors = {}

@@ -13,6 +13,7 @@ from gradmesh.protocol.consensus.quorums import count_votes
 from gradmesh.protocol.overlay.copies import VectorExchange
 from gradmesh.protocol.overlay.links import Link, LinkTable
 from gradmesh.protocol.overlay.routes import Router
+from gradmesh.protocol.overlay.watchdog import Watchdog
 from gradmesh.protocol.reduce.context import RoundContext
 from gradmesh.protocol.reduce.deadlines import RoundDeadline, Subtree, find_median_deadline
 from gradmesh.protocol.reduce.inbox import Inbox
@@ -59,6 +60,7 @@ class Leader:
         links: LinkTable,
         router: Router,
         vectors: VectorExchange,
+        watchdog: Watchdog,
         emit: ActionSink,
         append_entry: Callable[[ProposedEntry], None],
     ) -> None:
@@ -72,6 +74,7 @@ class Leader:
         self._index = context.roster.get_leader(context.term)
         self._router = router
         self._vectors = vectors
+        self._watchdog = watchdog
         self._cosigners = context.roster.list_cosigners(context.term)
         self._round_deadline = RoundDeadline(inbox, links)
         self._late_masks = deque([0], maxlen=_LATE_ROUND_COUNT)
@@ -190,9 +193,9 @@ class Leader:
     def _close_round(self, votes: dict[int, Vote], subtree: Subtree, now: float) -> None:
         inbox, context = self._inbox, self._inbox.context
         self.closed_at, self.deadline, self.wait_reason = now, math.inf, "gradients"
+        self._is_slow = self._watchdog.must_hand_over(self._round_deadline.close_round(now))
         pushes = inbox.list_pushes(self._index, self._router.children)
         closed = self._closed = _ClosedRound(context, pushes, self._select_next_term(votes))
-        self._round_deadline.close_round(now)
         timely_mask = inbox.find_answered_workers(find_median_deadline(inbox, inbox.answered_mask))
         self._late_masks.append(subtree.connected_mask & ~timely_mask)
         if self._absent_mask:
@@ -207,7 +210,7 @@ class Leader:
         context, first, links = self._inbox.context, self._first_context, self._links
         entry_count = context.head.index + 1 - first.head.index
         length = max(2, context.settings.network.reroute_rounds)
-        if entry_count < length or not context.needs_totals:
+        if (entry_count < length and not self._is_slow) or not context.needs_totals:
             return None
         mask = create_mask(index for index, vote in votes.items() if not vote.incarnation)
         mask &= context.present_mask

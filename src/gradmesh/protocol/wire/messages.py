@@ -70,7 +70,8 @@ class PeerState(_Message, frozen=True, tag=0):
         finished: The workers that it knows to have saved the final model.
         wait_reason: Why the job makes no progress, as far as it knows.
         required: The absent workers without whose votes the leader cannot continue.
-        slow: The workers that keep rounds open or miss them, although they are connected.
+        slow: The workers that keep rounds open or miss them, although they are connected. For
+            the parent, those of `subtree` that have not pushed for a liveness timeout.
         recovering: The workers that have not caught up, while the job waits.
         reachable: The workers within 1, 2, ... hops, while the job waits.
         is_pulling: Whether it asks for the receiver's entries.
