@@ -1,5 +1,6 @@
 """The peers' optimizers, without communication. Real workers and the tuner share them."""
 
+import itertools
 from collections.abc import Iterable, Sequence
 from typing import Any, NamedTuple
 
@@ -10,6 +11,8 @@ from torch.nn.utils import parameters_to_vector
 from benchmarks.peers.models import EMBEDDING_SIZE, compute_loss
 from benchmarks.peers.task import Rows
 from benchmarks.peers.workloads import Settings
+from gradmesh.data.batch import Batch
+from gradmesh.training.pytorch.sampled_backward import SampledBackward
 
 
 class Update(NamedTuple):
@@ -85,19 +88,35 @@ class Learner:
         self.table = parameters.pop("table.weight", nn.Parameter(torch.zeros(0, EMBEDDING_SIZE)))
         self.dense_parameters = list(parameters.values())
         self.optimizers = self._create_optimizers()
+        self._seeds = itertools.count()
+        self._sampled_backward = settings.sampling_variance and SampledBackward(
+            lambda batch: model(torch.as_tensor(batch.numeric)), settings.sampling_variance
+        )
 
     def compute_gradient(self, batches: Sequence[Rows]) -> Update:
         self.model.zero_grad()
-        indexes, rows = [], []
-        for batch in batches:
-            (compute_loss(self.model, batch) / len(batches)).backward()
+        indexes, rows, pass_count = [], [], 0
+
+        def collect_rows() -> None:
+            nonlocal pass_count
+            pass_count += 1
             if len(self.table):
                 indexes.append(self.table.grad._indices()[0])
                 rows.append(self.table.grad._values())
                 self.table.grad = None
+
+        sampler = self._sampled_backward
+        converted = [Batch(item.inputs, item.inputs[:, :0], item.labels) for item in batches]
+        if not sampler or sampler.run_passes(converted, [next(self._seeds)], collect_rows) is None:
+            self.model.zero_grad()
+            indexes, rows, pass_count = [], [], 0
+            for batch in batches:
+                compute_loss(self.model, batch).backward()
+                collect_rows()
         dense = parameters_to_vector(parameter.grad for parameter in self.dense_parameters)
         self.model.zero_grad()
-        return Update(*sum_rows(indexes, rows), dense)
+        unique_indexes, total = sum_rows(indexes, rows)
+        return Update(unique_indexes, total.div_(pass_count), dense.div_(pass_count))
 
     def apply_gradient(self, gradient: Update, step_index: int) -> None:
         self.table.grad = torch.sparse_coo_tensor(

@@ -1,5 +1,6 @@
 """gradmesh's default optimizer behind the peers' `Learner`, for training in one process."""
 
+from msgspec.structs import replace
 from torch import nn
 
 from benchmarks.peers.learner import Learner, Update
@@ -15,14 +16,16 @@ _TABLE_NAMES = ["table.weight"]
 
 class MeshLearner(Learner):
     def __init__(self, model: nn.Module, settings: Settings, worker_count: int) -> None:
-        super().__init__(model, settings)
         keys = {
             "rounds": settings.round_count,
             "batch_size": BATCH_SIZE,
             "local_steps": settings.batch_count,
         }
-        config = resolve_training_defaults(TrainingConfig(**keys), keys)
+        config = resolve_training_defaults(TrainingConfig(**keys), keys, settings.has_overlap)
         config = resolve_gradient_floor(config, [1] * worker_count, "workers")
+        if settings.sampling_variance is None:
+            settings = replace(settings, sampling_variance=config.sampling_variance)
+        super().__init__(model, settings)
         module = FlatModule(model, _TABLE_NAMES)
         self._optimizer = Optimizer(module.layout, config, module.create_vector(), _TABLE_NAMES)
         module.bind_vector(self._optimizer.get_parameters())

@@ -58,7 +58,7 @@ def merge_records(trial: Trial, records: Sequence[WorkerRecord]) -> Result:
     if result.seconds < PARTITION_INTERVAL[1] * (trial.fault_seconds or 0):
         errors.append(f"the run ended before its last fault: fault_seconds={trial.fault_seconds}")
     row_seconds = median(
-        fmean(seconds / row_count for _, seconds, row_count in record.gradients)
+        sum(item[1] for item in record.gradients) / sum(item[2] for item in record.gradients)
         for record in records
     )
     batch_count = settings.batch_count * settings.local_step_count

@@ -52,7 +52,7 @@ class Directories:
 
 @dataclass
 class WorkerRecord:
-    """Times are Unix times. A gradient is its start time, its duration and its row count."""
+    """Times are Unix times. A gradient is its start time, its duration and its new rows."""
 
     index: int
     finish_time: float | None = None
@@ -87,24 +87,34 @@ class Worker:
         """Return the model, with hooks that log each gradient and delay a slow worker's."""
         trial, model = self.trial, self.trial.workload.create_model()
         is_slow = trial.fault_seconds and self.index in select_slow_workers(trial.task)
-        start_time, row_count = 0.0, 0
+        start_time, row_count, has_scored_rows = 0.0, 0, False
 
-        def start_gradient(_: nn.Module, inputs: tuple[Tensor, ...]) -> None:
+        def start_pass(_: nn.Module, inputs: tuple[Tensor, ...]) -> None:
             nonlocal start_time, row_count
             start_time, row_count = time.time(), len(inputs[0])
 
-        def finish_gradient(_: Tensor) -> None:
+        def finish_pass(new_row_count: int) -> None:
             if is_slow:
                 time.sleep((SLOWDOWN_FACTOR - 1) * (time.time() - start_time))
             with self.gradients_path.open("a") as file:
-                print([start_time, time.time() - start_time, row_count], file=file)
+                print([start_time, time.time() - start_time, new_row_count], file=file)
+
+        def finish_forward_pass(_: nn.Module, inputs: object, output: Tensor) -> None:
+            """With row sampling, a pass without autograd has the new rows."""
+            nonlocal has_scored_rows
+            is_whole = row_count >= trial.settings.minibatch_size
+            if not output.requires_grad and is_whole and not self.record.finish_time:
+                has_scored_rows = True
+                finish_pass(row_count)
 
         def add_backward_hook(_: nn.Module, inputs: object, output: Tensor) -> None:
             # A smaller batch is a probe with which gradmesh validates the module.
-            if output.requires_grad and row_count >= trial.settings.minibatch_size:
-                output.register_hook(finish_gradient)
+            is_logged = has_scored_rows or row_count >= trial.settings.minibatch_size
+            if output.requires_grad and is_logged:
+                output.register_hook(lambda _: finish_pass(0 if has_scored_rows else row_count))
 
-        model.register_forward_pre_hook(start_gradient)
+        model.register_forward_pre_hook(start_pass)
+        model.register_forward_hook(finish_forward_pass)
         next(model.children()).register_forward_hook(add_backward_hook)
         return model
 

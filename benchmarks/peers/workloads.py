@@ -14,11 +14,13 @@ BATCH_SIZE = 4096
 
 
 class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """The system `gradmesh` uses only the first three.
+    """The system `gradmesh` uses only the first five.
 
     Attributes:
         batch_count: The batches of BATCH_SIZE rows in a worker's gradient.
         minibatch_size: The rows of one backward pass of `gradmesh`.
+        sampling_variance: As in gradmesh's [training] table. None is that default for `gradmesh`,
+            and 0 for a peer, which otherwise uses gradmesh's code for it.
         muon_rate: If positive, Muon replaces Adam for the MLP's matrices.
         table_decay_fraction: If positive, Adagrad has no warm-up, and this `decay_fraction`.
         has_overlap: Whether a gradient is computed while the previous one is exchanged.
@@ -33,6 +35,8 @@ class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     round_count: int
     batch_count: int = 1
     minibatch_size: int = 512
+    has_overlap: bool = False
+    sampling_variance: float | None = None
     dense_rate: float = 0.003
     muon_rate: float = 0.0
     momentum: float = 0.9
@@ -43,7 +47,6 @@ class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     warmup_fraction: float = 0.05
     decay_fraction: float = 0.7
     table_decay_fraction: float = 0.0
-    has_overlap: bool = False
     local_step_count: int = 1
     outer_rate: float = 1.0
     outer_table_rate: float = 1.0

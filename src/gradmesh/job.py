@@ -110,7 +110,8 @@ def _refuse_removed_keys(path: Path, document: dict[str, Any]) -> None:
 
 def resolve_defaults(job: Job, document: dict[str, Any]) -> Job:
     """The manifest stores the result, so a later change of a default alters no stored job."""
-    training = resolve_training_defaults(job.training, document.get("training", {}))
+    given_keys = document.get("training", {})
+    training = resolve_training_defaults(job.training, given_keys, job.tracking.overlap)
     if job.model.kind == "external":
         # The user's own loop has the rows, and decides when to stop.
         training = replace(training, early_stopping=False, validation_fraction=0.0)
@@ -134,6 +135,7 @@ def check_key_effects(job: Job, document: dict[str, Any], worker_count: int) -> 
             job.training.schedule != "constant",
             'set training.schedule = "linear"',
         ),
+        "training.sampling_variance": (job.model.factory is not None, "set model.factory"),
         "training.scheduler_rounds": (
             job.model.factory is not None or job.model.kind == "external",
             "use your own PyTorch scheduler",

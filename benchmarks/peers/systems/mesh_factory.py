@@ -49,6 +49,10 @@ def prepare_trial(trial: Trial, directories: Directories) -> None:
     step_count = trial.settings.batch_count * BATCH_SIZE // minibatch_size
     training = {"batch_size": minibatch_size, "local_steps": step_count}
     tables = {"data": _DATA_TABLE, "model": {"factory": _FACTORY}, "training": training}
+    if trial.settings.sampling_variance is not None:
+        training["sampling_variance"] = trial.settings.sampling_variance
+    if trial.settings.has_overlap:
+        tables["tracking"] = {"overlap": True}
     mesh_job.provision_job(trial, directories, tables, paths[0].parent)
 
 

@@ -35,6 +35,8 @@ class TrainingConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
             inputs. A worker replaces None with a default for the rows in a round.
         max_rotated_values: "soap" applies SOAP to the smallest matrices up to this many values, and
             the far cheaper Adam to the others. None, in older manifests, is no limit.
+        sampling_variance: The fraction by which a PyTorch module may raise its gradient's variance,
+            to skip the backward pass of rows with small residuals.
         weight_decay: The decoupled decay of "adamw". It is not part of the objective.
         seed: Selects the initial model, the minibatch order and the routing.
         early_stopping: Whether the validation loss ends the job, with `rounds` as the limit. It
@@ -58,6 +60,7 @@ class TrainingConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
     epsilon: _PositiveFloat = 1e-7
     gradient_floor: NonNegativeFloat | None = None
     max_rotated_values: Annotated[int, Meta(ge=0)] | None = None
+    sampling_variance: _Fraction = 0.0
     weight_decay: NonNegativeFloat = 0.01
     seed: Annotated[int, Meta(ge=0)] = 0
     width_scaling: bool = False

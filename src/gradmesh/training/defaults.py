@@ -29,10 +29,13 @@ _RARE_LABEL_VALIDATION_ROW_COUNT = 20
 _MAX_VALIDATION_FRACTION = 0.1
 # SOAP takes about 0.1 s of three cores for this many values.
 _MAX_ROTATED_VALUES = 3_000_000
+_SAMPLING_VARIANCE = 0.1
+# A gradient that is one step old needs smaller and smoother steps.
+_OVERLAP_RATE_FACTOR, _OVERLAP_MOMENTUM = 0.65, 0.85
 
 
 def resolve_training_defaults(
-    config: TrainingConfig, given_keys: Collection[str]
+    config: TrainingConfig, given_keys: Collection[str], has_overlap: bool = False
 ) -> TrainingConfig:
     """Return `config` with a value for each key that is not among the job file's `given_keys`."""
 
@@ -52,9 +55,11 @@ def resolve_training_defaults(
     if config.optimizer != "soap":
         return config
     return set_defaults(
-        learning_rate=compute_default_soap_rate(config),
+        learning_rate=compute_default_soap_rate(config)
+        * (_OVERLAP_RATE_FACTOR if has_overlap else 1),
         width_scaling="learning_rate" not in given_keys,
-        momentum=DEFAULT_SOAP_MOMENTUM,
+        momentum=_OVERLAP_MOMENTUM if has_overlap else DEFAULT_SOAP_MOMENTUM,
+        sampling_variance=_SAMPLING_VARIANCE,
         max_rotated_values=_MAX_ROTATED_VALUES,
     )
 

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 from dataclasses import replace
+from functools import partial
 from typing import Any
 
 import torch
@@ -15,6 +16,7 @@ from gradmesh.training.config import TrainingConfig
 from gradmesh.training.pytorch.flat_module import FlatModule, find_embeddings
 from gradmesh.training.pytorch.gradients import UsedRows
 from gradmesh.training.pytorch.replica import Replica
+from gradmesh.training.pytorch.sampled_backward import SampledBackward
 from gradmesh.training.pytorch.schedule import compute_difference
 
 # A write through `data` is detected in this many of a step's rows of a sparse table.
@@ -89,7 +91,9 @@ class ModuleLearner:
         l2: float,
         objective_weight: float,
         config: TrainingConfig,
+        sampled_backward: SampledBackward | None = None,
     ) -> None:
+        self._sampled_backward = sampled_backward
         self._replica = replica
         self._batch_source = batch_source
         self._run_backward = run_backward
@@ -100,22 +104,17 @@ class ModuleLearner:
         self.save_state, self.load_state = replica.save_state, replica.load_state
 
     def compute_gradient(self, task: GradientTask) -> Gradient:
-        replica, flat_module, losses = self._replica, self._replica.flat_module, []
+        replica = self._replica
         replica.start_body(settings := replica.schedule.get_settings(task.position))
-        flat_module.seed_generators(self._config.seed, task.step_index)
-        parameters = set(flat_module.parameters.values())
         end_index = task.step_index + task.step_count
-        for step_index in range(task.step_index, end_index):
-            if len((batch := self._batch_source.read_batch(step_index)).labels):
-                losses.append(self._run_backward(flat_module, batch))
-                replica.gradient_sum.add_gradients(parameters, may_keep=True)
+        batches = map(self._batch_source.read_batch, range(task.step_index, end_index))
+        loss = self._run_passes([batch for batch in batches if len(batch.labels)], task.step_index)
         penalty = replica.gradient_sum.add_penalty(
             self._l2, includes_tables=not isinstance(replica, BuiltInReplica)
         )
         replica.finish_body()
         edits = compute_difference(settings, replica.program.current)
-        loss = float(sum(losses)) / max(len(losses), 1) + penalty
-        gradient = replica.create_gradient(edits, loss, end_index, self._weight)
+        gradient = replica.create_gradient(edits, loss + penalty, end_index, self._weight)
         if isinstance(replica, BuiltInReplica):
             return replace(gradient, rate=replica.optimizer.get_rate(task.position))
         return gradient
@@ -125,3 +124,22 @@ class ModuleLearner:
             step_count = self._config.min_local_steps
             self.compute_gradient(GradientTask(step.step_index, step_count, step.position))
         self._replica.apply_step(step)
+
+    def _run_passes(self, batches: list[Batch], step_index: int) -> float:
+        """Add the gradients of `batches` to the replica's sum, and return their mean loss."""
+        flat_module, gradient_sum = self._replica.flat_module, self._replica.gradient_sum
+        parameters, seed = set(flat_module.parameters.values()), (self._config.seed, step_index)
+        add_gradients = partial(gradient_sum.add_gradients, parameters, may_keep=True)
+        if self._sampled_backward and batches:
+            flat_module.seed_generators(*seed)
+            if (
+                loss := self._sampled_backward.run_passes(batches, seed, add_gradients)
+            ) is not None:
+                return loss
+            gradient_sum.clear_sum()
+        flat_module.seed_generators(*seed)
+        losses = []
+        for batch in batches:
+            losses.append(self._run_backward(flat_module, batch))
+            add_gradients()
+        return float(sum(losses)) / max(len(losses), 1)

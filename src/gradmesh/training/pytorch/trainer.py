@@ -3,7 +3,7 @@
 import random
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
-from functools import cached_property
+from functools import cached_property, partial
 
 import numpy as np
 import torch
@@ -20,12 +20,13 @@ from gradmesh.protocol import Learner
 from gradmesh.training.config import ModelConfig, TrainingConfig
 from gradmesh.training.layout import ParameterLayout
 from gradmesh.training.objective import L2Penalty, compute_probabilities
-from gradmesh.training.pytorch.flat_module import FlatModule
+from gradmesh.training.pytorch.flat_module import FlatModule, find_embeddings
 from gradmesh.training.pytorch.gradients import find_row_tables
 from gradmesh.training.pytorch.learner import BuiltInReplica, ModuleLearner
 from gradmesh.training.pytorch.optimizers import create_job_optimizer, create_job_scheduler
 from gradmesh.training.pytorch.output_check import check_evaluation, check_logits
 from gradmesh.training.pytorch.replica import Replica
+from gradmesh.training.pytorch.sampled_backward import MIN_DENSE_SIZE, SampledBackward
 from gradmesh.training.signatures import check_call
 
 OptimizerFactory = Callable[[nn.Module, TrainingConfig], Optimizer | Sequence[Optimizer]]
@@ -99,8 +100,9 @@ class TorchTrainer:
         if has_sparse_tables:
             flat_module.layout = self.layout
         replica = self._create_replica(flat_module, config)
+        arguments = batch_source, self._run_backward, self._l2, objective_weight, config
         return ModuleLearner(
-            replica, batch_source, self._run_backward, self._l2, objective_weight, config
+            replica, *arguments, self._create_sampled_backward(flat_module, config)
         )
 
     def compute_gradient(self, parameters: FloatVector, batch: Batch) -> tuple[float, FloatVector]:
@@ -161,6 +163,19 @@ class TorchTrainer:
         lengths = replace(config, rounds=-(-config.rounds // interval))
         schedulers = [self._create_scheduler(optimizer, lengths) for optimizer in optimizers]
         return Replica(flat_module, optimizers, schedulers, config.rounds, interval)
+
+    def _create_sampled_backward(
+        self, flat_module: FlatModule, config: TrainingConfig
+    ) -> SampledBackward | None:
+        """A second forward pass could change buffers, and another loss may read activations."""
+        has_log_loss = self._loss_function is nn.functional.binary_cross_entropy_with_logits
+        if self._has_torch_optimizer or not has_log_loss or flat_module.get_buffers():
+            return None
+        tables = {embedding.weight for embedding in find_embeddings(flat_module.module)}
+        size = sum(item.numel() for item in set(flat_module.parameters.values()) - tables)
+        if not config.sampling_variance or size < MIN_DENSE_SIZE:
+            return None
+        return SampledBackward(partial(_compute_logits, flat_module), config.sampling_variance)
 
     def _run_backward(self, flat_module: FlatModule, batch: Batch) -> Tensor | float:
         """Set the gradients and return the loss."""
