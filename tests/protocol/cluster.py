@@ -74,6 +74,14 @@ def run_until(simulator, is_reached, timeout_seconds=120):
         simulator.step()
 
 
+def run_exactly_until(simulator, is_reached):
+    """Stop before any message that follows from the condition has arrived."""
+    deadline = simulator.queue.now + 60
+    while not is_reached():
+        assert simulator.queue.now < deadline
+        simulator.queue.run_for(simulator.scenario.timing.sync_seconds / 10)
+
+
 def run_to_position(simulator, position):
     workers = simulator.workers.values()
     run_until(simulator, lambda: any((w.get_position() or 0) >= position for w in workers))

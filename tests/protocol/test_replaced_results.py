@@ -7,17 +7,10 @@ from tests.protocol.cluster import (
     create_simulator,
     find_leader,
     list_nodes,
+    run_exactly_until,
     run_to_position,
     run_until,
 )
-
-
-def run_exactly_until(simulator, is_reached):
-    """Stop before any message that follows from the condition has arrived."""
-    deadline = simulator.queue.now + 60
-    while not is_reached():
-        assert simulator.queue.now < deadline
-        simulator.queue.run_for(simulator.scenario.timing.sync_seconds / 10)
 
 
 def test_a_finished_worker_votes_for_the_entry_that_replaces_its_last_one():

@@ -3,6 +3,7 @@
 import math
 from collections.abc import Callable, Collection
 from functools import partial
+from typing import cast
 
 from gradmesh.chunks import MIN_CHUNK_BYTES
 from gradmesh.errors import GradmeshError
@@ -95,11 +96,12 @@ class Replicator:
             return
         if log.base.is_newer_than(peer_head):
             self._offer_checkpoint(link)
-        elif link.get_key("entries") != peer_head:
-            items = self._select_items(link)
+        elif (index := self._find_shared_index(link)) is not None:
+            items = self._select_items(index)
             self._announced_indexes[link] = items[-1].id.index
             if entry := self._find_known_entry(link, items, is_root=is_root):
-                self._vectors.offer_detached(link, "entries", peer_head, Entries((entry,)))
+                key = peer_head, entry.id.index
+                self._vectors.offer_detached(link, "entries", key, Entries((entry,)))
             elif all(item.entry for item in items):
                 self._send_entries(link, peer_head, try_read_entries(self._store, items))
             else:
@@ -119,11 +121,24 @@ class Replicator:
         is_known = is_root or self._vectors.has_offered(link, entry.vector)
         return entry if is_known and entry.header.parent == link.head else None
 
-    def _select_items(self, link: Link) -> list[LogItem]:
+    def _find_shared_index(self, link: Link) -> int | None:
+        """Return that of the entry before the next batch, or None if the last one is pending.
+
+        A peer whose log has diverged keeps its head until a batch reaches the fork.
+        """
         log, last_index = self._log, self._log.public_head.index
-        index = link.head.index
-        if not log.has_entry(link.head):
-            index = max(log.base.index, min(link.committed_index, last_index - 1))
+        key = cast(tuple[EntryId, int] | None, link.get_key("entries"))
+        if key and key[0] == link.head:
+            is_before_fork = key[1] < min(link.head.index, last_index)
+            if not (is_before_fork and link.has_delivered("entries", key)):
+                return None
+            return max(log.base.index, key[1])
+        if log.has_entry(link.head):
+            return link.head.index
+        return max(log.base.index, min(link.committed_index, last_index - 1))
+
+    def _select_items(self, index: int) -> list[LogItem]:
+        log, last_index = self._log, self._log.public_head.index
         items = [log.get_item(index + 1)]
         byte_count = items[0].byte_count
         for item in map(log.get_item, range(index + 2, last_index + 1)):
@@ -146,7 +161,8 @@ class Replicator:
         chain = [entries[-1].signed]
         while not chain[-1].id.is_newer_than(peer_head) and chain[-1].id != self._log.public_head:
             chain.append(self._log.get_item(chain[-1].id.index + 1).signed)
-        link.offer_message("entries", peer_head, Entries(entries, tuple(chain[1:])))
+        key = peer_head, entries[-1].id.index
+        link.offer_message("entries", key, Entries(entries, tuple(chain[1:])))
 
     def _offer_checkpoint(self, link: Link) -> None:
         log, base = self._log, self._get_base()
