@@ -5,7 +5,7 @@ import pytest
 from msgspec.structs import replace
 
 from gradmesh.optimizers import Optimizer
-from gradmesh.protocol import LearnerState, Node, RoundPlan
+from gradmesh.protocol import LearnerState, Node, RoundPlan, TensorProfile
 from gradmesh.protocol.consensus import quorums, roster
 from gradmesh.protocol.consensus.committer import Committer
 from gradmesh.protocol.consensus.terms import Election
@@ -13,6 +13,7 @@ from gradmesh.protocol.progress import participation, replica, transitions
 from gradmesh.protocol.progress.job_log import JobLog
 from gradmesh.protocol.reduce import aggregator, proposals, summing
 from gradmesh.protocol.reduce.blocks import encode_vector
+from gradmesh.protocol.wire.vectors import encode_gaps
 from gradmesh.simulation.faults import DiskLoss, DiskRollback, Kill, Partition, PowerLoss
 from gradmesh.simulation.simulated_disk import SimulatedDisk
 from gradmesh.simulation.weight_test import create_topology, create_weight_test
@@ -29,11 +30,20 @@ CHAIN = create_topology([2, 1, 2], {0: [0], 1: [0], 2: [1]})
 FLAT = create_topology([5])
 
 
-def create_trial(*faults, topology=CHAIN, rounds=40):
+def create_trial(*faults, topology=CHAIN, rounds=40, is_large=False):
     settings = create_settings(
         rounds, reroute_rounds=15, liveness_timeout_seconds=0.3, start_timeout_seconds=0.5
     )
-    return Trial(FuzzCase(create_weight_test(settings, topology), faults))
+    if is_large:
+        table = TensorProfile(600, 4, is_table=True, frequency=0.02, is_sparse=True)
+        settings = replace(
+            settings,
+            tensors=(TensorProfile(len(topology[1]), 1), table),
+            tracking=replace(settings.tracking, table_bits=4, overlap=True),
+            min_large_parameter_count=0,
+        )
+    scenario = create_weight_test(settings, topology)
+    return Trial(FuzzCase(scenario, faults, has_small_limits=is_large))
 
 
 def run_trial(*faults, **options):
@@ -73,8 +83,35 @@ def declare_vector_as_rounding(push):
     return drop_vector(replace(push, rounding_checksum=checksum))
 
 
-def test_engine_without_a_planted_bug_passes():
-    rules, audit = run_trial(TriggeredFault(PowerLoss(), "round", "all", 0.3, seconds=0))
+def change_table(push, **changes):
+    tables = (replace(push.vector.tables[0], **changes),)
+    return [replace(push, vector=replace(push.vector, tables=tables))]
+
+
+def drop_table(push):
+    return change_table(push, gaps=b"", share=b"\x04")
+
+
+def move_rows(push):
+    rows = push.vector.tables[0]
+    return change_table(push, gaps=encode_gaps(np.arange(len(rows.indexes))))
+
+
+def add_zero_row(push):
+    """It changes no checksum, but makes the optimizer step that row."""
+    rows = push.vector.tables[0]
+    count, share = len(rows.indexes), bytes(rows.share)
+    if rows.row_count - 1 in rows.indexes:
+        return [push]
+    share = share[: 1 + count] + b"\0" + share[1 + count :] + bytes(share[0] * rows.width // 8)
+    gaps = encode_gaps(np.append(rows.indexes, rows.row_count - 1))
+    return change_table(push, gaps=gaps, share=share)
+
+
+@pytest.mark.parametrize("is_large", [False, True])
+def test_engine_without_a_planted_bug_passes(is_large):
+    fault = TriggeredFault(PowerLoss(), "round", "all", 0.3, seconds=0)
+    rules, audit = run_trial(fault, is_large=is_large)
     assert (rules, audit.verdict) == (set(), "passed")
 
 
@@ -85,6 +122,22 @@ def test_dropped_or_doubled_worker(monkeypatch, role, change):
     rules, audit = run_trial()
     assert "conservation" in rules
     assert audit.verdict == "failed" and "online audit" in audit.violations[0]
+
+
+@pytest.mark.parametrize("role", ["aggregator", "root"])
+@pytest.mark.parametrize("change", [drop_table, move_rows, add_zero_row])
+def test_changed_rows_of_a_table(monkeypatch, role, change):
+    change_last_push(monkeypatch, role, change)
+    rules, audit = run_trial(is_large=True)
+    assert "conservation" in rules and (audit.verdict == "failed" or change is add_zero_row)
+
+
+def test_step_without_its_table(monkeypatch):
+    def decode_zeros(original, *arguments):
+        return [rows._replace(values=0 * rows.values) for rows in original(*arguments)]
+
+    wrap_function(monkeypatch, replica, "decode_rows", decode_zeros)
+    assert "replay" in run_trial(is_large=True)[0]
 
 
 def test_dropped_worker_that_the_checksums_hide(monkeypatch):
@@ -200,10 +253,11 @@ def test_round_that_is_published_before_catching_up(monkeypatch):
     assert "round_monotonicity" in run_trial(disk_loss)[0]
 
 
+@pytest.mark.parametrize("is_large", [False, True])
 @pytest.mark.parametrize("factor", [0, 2])
-def test_rows_that_are_repeated_or_skipped(monkeypatch, factor):
+def test_rows_that_are_repeated_or_skipped(monkeypatch, factor, is_large):
     wrap_function(monkeypatch, RoundPlan, "get_cursor", lambda get, *a: factor * get(*a))
-    assert "data_position" in run_trial()[0]
+    assert "data_position" in run_trial(is_large=is_large)[0]
 
 
 def test_restore_that_keeps_the_data_positions(monkeypatch):

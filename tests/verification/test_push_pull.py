@@ -4,20 +4,25 @@
 `C` are built only from who pulled from and pushed to whom. A round is two iterations: the pushes,
 with `R = I` and `a = 0`, then the step, the pulls and the new gradients, with `C = I`. Between
 two rounds, a restore may replace `X` by the value that it had at an earlier position.
-All stripes of a vector take one route, so each has the same `R` and `C`.
+All parts of a vector take one route, so each has the same `R` and `C`. With overlap, `G` has the
+gradients at the previous models.
 """
 
 import dataclasses
 import math
 from collections import defaultdict
+from functools import partial
 from itertools import pairwise
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from gradmesh.optimizers import Optimizer
-from gradmesh.protocol import Gradient, Node
+from gradmesh.optimizers.vector_layout import convert_layout
+from gradmesh.protocol import Gradient, Node, TableRows, TensorProfile
 from gradmesh.protocol.progress import replica
+from gradmesh.protocol.reduce import aggregator
 from gradmesh.simulation.faults import FaultPlan, Kill, MessageFaults, Slow
 from gradmesh.simulation.scenario import Scenario
 from gradmesh.simulation.simulator import Simulator
@@ -26,7 +31,7 @@ from gradmesh.training.config import TrainingConfig
 from gradmesh.training.layout import ParameterLayout, TensorSpec
 from gradmesh.verification.history import formats
 from gradmesh.verification.history.conservation import split_votes
-from gradmesh.verification.history.fingerprints import decode_values
+from gradmesh.verification.history.fingerprints import decode_tables, decode_values
 from gradmesh.verification.history.recorder import decode_votes
 from gradmesh.worker.observer import Observer
 from tests.protocol.cluster import create_settings, get_final_state
@@ -35,23 +40,28 @@ WORKER_COUNT = 15
 ROUNDS = 60
 LEARNING_RATE = 0.1
 IDENTITY = np.eye(WORKER_COUNT)
+TENSORS = TensorSpec("weights", (5,)), TensorSpec("table", (5, 2))
 
 
 def decode_vector(vector):
-    return decode_values(vector, WORKER_COUNT) if vector else np.zeros(WORKER_COUNT)
+    values = decode_values(vector, WORKER_COUNT).copy() if vector else np.zeros(WORKER_COUNT)
+    for indexes, rows in decode_tables(vector) if vector else ():
+        values[5:].reshape(5, 2)[indexes] = rows
+    return values
 
 
 class ExactLearner(Optimizer):
     """The weight test with plain SGD, in double precision."""
 
-    def __init__(self, index):
+    def __init__(self, sparse_names, index):
         config = TrainingConfig(optimizer="sgd", learning_rate=LEARNING_RATE, schedule="constant")
-        layout = ParameterLayout([TensorSpec("weights", (WORKER_COUNT,))])
-        super().__init__(layout, config, np.zeros(WORKER_COUNT))
-        self.center = IDENTITY[index]
+        layout = ParameterLayout(TENSORS, sparse_names)
+        super().__init__(layout, config, np.zeros(WORKER_COUNT), sparse_names)
+        self.center, self.vector_layout = IDENTITY[index], convert_layout(layout)
 
     def compute_gradient(self, task):
-        return Gradient(self.get_parameters() - self.center, 0.0, task.step_index + task.step_count)
+        dense, tables = self.vector_layout.split_values(self.get_parameters() - self.center)
+        return Gradient(dense, 0.0, task.step_index + task.step_count, tables=tables)
 
 
 class Recording:
@@ -133,14 +143,21 @@ class RecordingObserver(Observer):
                 recording.pull_parents[entry.signed.decode_header()[0]].setdefault(self.index, peer)
 
 
-def record_run():
+def record_run(is_large=False):
     """Three sites in a chain of one-way links, with message faults, a straggler and a kill."""
-    recording = Recording()
+    recording, settings = Recording(), create_settings(ROUNDS, share_bits=64, reroute_rounds=7)
+    if is_large:
+        settings = replace(
+            settings,
+            tensors=(TensorProfile(5, 1), TensorProfile(5, 2, is_sparse=True)),
+            tracking=replace(settings.tracking, overlap=True),
+            min_large_parameter_count=0,
+        )
     scenario = Scenario(
-        create_settings(ROUNDS, share_bits=64, reroute_rounds=7),
+        settings,
         *create_topology([5, 5, 5], {0: [0], 1: [0, 1], 2: [1, 2]}),
         np.zeros(WORKER_COUNT),
-        ExactLearner,
+        partial(ExactLearner, ["table"] * is_large),
         faults=FaultPlan(
             messages=MessageFaults(loss_rate=0.02, duplicate_rate=0.01),
             faults=(Slow(workers=(7,)),),
@@ -190,7 +207,9 @@ def assert_iteration(state, next_state, pull_matrix, push_matrix, step_size):
     expected_models = pull_matrix @ (models - step_size * trackers)
     np.testing.assert_allclose(next_models, expected_models, rtol=0, atol=1e-10, err_msg="models")
     expected_trackers = push_matrix @ trackers + next_gradients - gradients
-    np.testing.assert_allclose(next_trackers, expected_trackers, rtol=0, atol=1e-10)
+    np.testing.assert_allclose(
+        next_trackers, expected_trackers, rtol=0, atol=1e-10, err_msg="trackers"
+    )
 
 
 def assert_push_pull(recording, steps):
@@ -215,8 +234,9 @@ def assert_push_pull(recording, steps):
         root_models.append(models[min(applied)])
 
 
-def test_run_is_push_pull_gradient_tracking():
-    recording, steps = record_run()
+@pytest.mark.parametrize("is_large", [False, True])
+def test_run_is_push_pull_gradient_tracking(is_large):
+    recording, steps = record_run(is_large)
     assert_push_pull(recording, steps)
     assert len(steps) >= ROUNDS and len({votes[0][0] for _, votes, _ in steps}) == 5
     assert any(len(votes) < WORKER_COUNT for _, votes, _ in steps)
@@ -230,4 +250,26 @@ def test_step_from_another_vector_is_not_push_pull(monkeypatch):
     decode_mean = replica.decode_mean
     monkeypatch.setattr(replica, "decode_mean", lambda *arguments: 1.0001 * decode_mean(*arguments))
     with pytest.raises(AssertionError, match="models"):
+        assert_push_pull(*record_run())
+
+
+def test_step_that_lacks_a_table_row_is_not_push_pull(monkeypatch):
+    def drop_first_row(*arguments):
+        return [TableRows(t.indexes[1:], t.values[1:]) for t in decode_rows(*arguments)]
+
+    decode_rows = replica.decode_rows
+    monkeypatch.setattr(replica, "decode_rows", drop_first_row)
+    with pytest.raises(AssertionError, match="models"):
+        assert_push_pull(*record_run(is_large=True))
+
+
+def test_aggregator_that_scales_its_sum_is_not_push_pull(monkeypatch):
+    def scale_sum(pushes, context):
+        result = compute_sum(pushes, context)
+        vector = result.push.vector and replace(result.push.vector, shift=1)
+        return result._replace(push=replace(result.push, vector=vector))
+
+    compute_sum = aggregator.compute_sum
+    monkeypatch.setattr(aggregator, "compute_sum", scale_sum)
+    with pytest.raises(AssertionError, match="trackers"):
         assert_push_pull(*record_run())

@@ -48,7 +48,12 @@ def check_trial(trial: Trial) -> HistoryReport:
     audit = trial.simulator.audit()
     report.violations += [Finding("audit", text) for text in audit.violations]
     report.violations += [Finding("altered_sums", str(item)) for item in audit.altered_sums]
-    for event in ("invalid_message", "refused_version"):
+    report.violations += [
+        Finding("false_finding", str(item))
+        for item in audit.findings
+        if item.worker not in fault_counts
+    ]
+    for event in ("invalid_message", "invalid_version", "refused_version"):
         report.violations += [Finding(event, text) for text in trial.list_log_messages(event)]
     report.counts["faults"] = len(trial.injector.injections) + len(
         trial.case.scenario.faults.faults

@@ -33,4 +33,5 @@ def describe_trial(trial: Trial) -> Iterator[str]:
     for index, worker in simulator.workers.items():
         if status := worker.get_status() or worker.last_status:
             yield f"worker {index} is {status.state} in round {status.round}: {status.term}"
-    yield from {f"final model: {model}" for model in simulator.get_final_models().values()}
+    models = simulator.get_final_models().values()
+    yield from {f"final weights: {model[: trial.case.weight_count]}" for model in models}

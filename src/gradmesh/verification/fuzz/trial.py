@@ -236,6 +236,9 @@ class Trial:
         if waived := removed if self._exceeds_tolerance() else removed - linked:
             simulator.waive_workers(waived)
         for worker in simulator.workers.values():
+            if worker.node and not worker.node.links.live_links:
+                # All workers that it knows may have been replaced.
+                worker.apply_amendments(membership.signed_amendments)
             if worker.last_status and (worker.index in required or worker.last_status.final_digest):
                 worker.kill(is_power_loss=False)
         self._awaited_workers |= required

@@ -1,21 +1,29 @@
 """The steps that lead to the result read each worker's minibatches in order, and skip none.
 
-A total starts at its worker's cursor, or is the total that has advanced the cursor there.
+A total starts at its worker's cursor, or repeats the minibatches that have advanced it there.
+A worker may have computed those again, but only before it had the model that they led to.
 A restore returns the cursors to those of its checkpoint.
 """
 
 from itertools import pairwise
+from typing import NamedTuple
 
 from gradmesh.verification.history.events import EntrySummary, Votes
 from gradmesh.verification.history.evidence import Evidence
-from gradmesh.verification.history.formats import Total
 from gradmesh.verification.history.report import HistoryReport
+
+
+class _AppliedTotal(NamedTuple):
+    """`max_model_number` bounds that of the step's model. With overlap, no total has it."""
+
+    step_indexes: tuple[int, int]
+    max_model_number: int
 
 
 def check_cursors(lineage: list[EntrySummary], evidence: Evidence, report: HistoryReport) -> None:
     """Each entry's child states whether it was a step, a restore, or neither."""
-    latest_totals: dict[int, Total] = {}
-    totals_by_entry: dict[int, dict[int, Total]] = {}
+    latest_totals: dict[int, _AppliedTotal] = {}
+    totals_by_entry: dict[int, dict[int, _AppliedTotal]] = {}
     for entry, child in pairwise(lineage):
         round_sum, plan = entry.header.round_sum, child.header.plan
         round_input = evidence.round_inputs.get(round_sum.input_digest) if round_sum else None
@@ -29,20 +37,26 @@ def check_cursors(lineage: list[EntrySummary], evidence: Evidence, report: Histo
 
 
 def _apply_totals(
-    entry: EntrySummary, votes: Votes, latest_totals: dict[int, Total], report: HistoryReport
-) -> dict[int, Total]:
+    entry: EntrySummary,
+    votes: Votes,
+    latest_totals: dict[int, _AppliedTotal],
+    report: HistoryReport,
+) -> dict[int, _AppliedTotal]:
     totals = {index: vote.total for index, vote in votes if vote.total and vote.total.weight}
+    max_number = 1 + max((total.model_number for total in totals.values()), default=0)
+    applied = {}
     for index, total in totals.items():
-        latest = latest_totals.get(index)
-        cursor = latest.next_step_index if latest else 0
-        if total.step_index == cursor:
-            report.counts["applied totals"] += 1
-        elif total == latest:
+        latest = latest_totals.get(index, _AppliedTotal((0, 0), 0))
+        step_indexes, cursor = (total.step_index, total.next_step_index), latest.step_indexes[1]
+        if step_indexes == latest.step_indexes and total.model_number <= latest.max_model_number:
             report.counts["repeated totals"] += 1
-        else:
+            continue
+        applied[index] = _AppliedTotal(step_indexes, max_number)
+        report.counts["applied totals"] += 1
+        if total.step_index != cursor:
             message = (
                 f"entry {entry.id[:2]} applies minibatches {total.step_index} to "
                 f"{total.next_step_index} of worker {index} at cursor {cursor}"
             )
             report.add_finding("data_position", message)
-    return latest_totals | totals
+    return latest_totals | applied
