@@ -221,7 +221,9 @@ class LoopLearner:
         elif self._needs_offset and position > self._position:
             self._needs_offset = False
             if self._has_witnesses() and (count := (self._rank or 0) % _OFFSET_COUNT):
-                yield from self._discard_effects(self._offset_counters(body, count))
+                probes = self._offset_counters(body, count)
+                # A first write stays, and replaces that of the round's own body.
+                yield from self._discard_effects(probes) if has_writes else probes
         if has_history and (is_shift or self._has_skipped_edit()):
             yield from self._discard_effects(self._run_probes(body))
         settings = schedule.get_settings(position)
