@@ -6,7 +6,7 @@ import pytest
 
 from gradmesh.protocol import Push, Vote
 from gradmesh.protocol.reduce.aggregator import Aggregator
-from gradmesh.protocol.reduce.validity import list_current_votes
+from gradmesh.protocol.reduce.validity import list_current_votes, select_pushes
 from tests.protocol.parents import CONTEXT, create_push, sign_vote, verify_child
 
 
@@ -17,6 +17,16 @@ def test_a_vote_counts_beside_an_earlier_abstention_of_its_worker(step):
     push = Push(CONTEXT.head, (own, other, *(voted, abstained)[::step]))
     verify_child(push, 0)
     assert list_current_votes(CONTEXT, [push]).keys() == {1, 2, 3}
+
+
+@pytest.mark.parametrize(
+    ("changes", "expected_mask"), [({}, 0), ({"total": None}, 1 << 3), ({"term": 0}, 1 << 3)]
+)
+def test_a_sum_hides_no_better_vote_that_came_through_another_parent(changes, expected_mask):
+    earlier = sign_vote(3, create_push(3, 2).votes[3], **changes)
+    summed = Push(CONTEXT.head, (*create_push(2, 1).envelopes, earlier))
+    pushes = [create_push(1, 0), summed, create_push(3, 1)]
+    assert select_pushes(pushes) == (pushes[:2], expected_mask)
 
 
 def test_a_cycle_of_parents_does_not_lengthen_a_report():

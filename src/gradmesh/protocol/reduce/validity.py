@@ -6,6 +6,7 @@ from typing import NamedTuple
 from gradmesh.protocol.reduce.context import RoundContext
 from gradmesh.protocol.reduce.summaries import verify_summaries
 from gradmesh.protocol.reduce.summing import check_push
+from gradmesh.protocol.wire.entries import EntryId
 from gradmesh.protocol.wire.pushes import Push, Total, Vote
 from gradmesh.protocol.wire.signatures import Signer, verify_envelope
 
@@ -13,7 +14,7 @@ from gradmesh.protocol.wire.signatures import Signer, verify_envelope
 class Selection(NamedTuple):
     """Pushes that count no worker twice.
 
-    If they lack a worker, `duplicate_mask` has the workers that pushed through two parents.
+    If they lack a worker's best vote, `duplicate_mask` has those that pushed through two parents.
     """
 
     pushes: list[Push]
@@ -74,14 +75,21 @@ def verify_push(push: Push, parent: int, context: RoundContext, signer: Signer) 
 
 def select_pushes(pushes: Sequence[Push]) -> Selection:
     """The first push is the caller's own. Larger ones have precedence."""
-    selected, mask, is_complete = [], 0, True
+    selected, omitted, mask = [], [], 0
     for push in [pushes[0], *sorted(pushes[1:], key=lambda x: (-len(x.envelopes), x.sender))]:
         if push.mask & mask or len(push.votes) < len(push.envelopes):
-            is_complete &= not push.mask & ~mask
+            omitted += push.listed_votes
         else:
             selected.append(push)
             mask |= push.mask
+    votes = dict(item for push in selected for item in push.listed_votes) if omitted else {}
+    is_complete = all(i in votes and _rank_vote(votes[i]) >= _rank_vote(x) for i, x in omitted)
     return Selection(selected, 0 if is_complete else _find_duplicates(pushes))
+
+
+def _rank_vote(vote: Vote) -> tuple[int, EntryId, bool, int]:
+    """The leader may be waiting for any of these."""
+    return vote.term, vote.head, vote.total is not None, len(vote.checkpoints)
 
 
 def _find_duplicates(pushes: Sequence[Push]) -> int:
