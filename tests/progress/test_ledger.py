@@ -233,9 +233,20 @@ def test_a_long_job_retains_few_checkpoints_from_all_its_parts():
 
 def test_large_checkpoints_are_rare():
     log = JobLog(2)
-    log.checkpoint_size = 2**27
+    log.checkpoint_size = 2**29
     log.append_rounds(600)
     assert [item.index for item in log.plan.checkpoints] == [0, 256, 512]
+
+
+def test_frequent_departures_write_no_more_checkpoints_than_log():
+    log, indexes = JobLog(40, rounds=100_000), set()
+    log.checkpoint_size = 2**27
+    for count in range(200):
+        for absent in ([count % 40], (), (), (), ()):
+            log.append_round(absent)
+            indexes.update(item.index for item in log.plan.checkpoints)
+    # Each entry counts as 2**22 bytes. The first checkpoint and four departures need no log.
+    assert 1000 // 64 < len(indexes) - 5 <= 1000 // 32
 
 
 def test_a_best_version_stays_a_candidate_until_an_absent_worker_has_compared_it():

@@ -37,7 +37,8 @@ class Ledger(Struct, kw_only=True, dict=True):
         restored_indexes: The checkpoint that each restore in the retained log has loaded.
         periodic_index: The newest checkpoint that serves to shorten the log, or the result.
         stripe_count: The size of the log since then.
-        departure_count: The checkpoints that departures have caused since then.
+        departure_count: The checkpoints that departures have caused, less those that the log's
+            growth has allowed since.
         contributors: Those of the entry, if it is a step.
         has_result: Whether the model is final, certified or not.
         has_unverified_weights: Whether the log starts after steps whose contributors are unknown.

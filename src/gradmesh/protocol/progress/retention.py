@@ -11,7 +11,8 @@ from gradmesh.protocol.wire.vectors import STRIPE_BYTES
 
 # The log between two periodic checkpoints has this many stripes, or this many checkpoints' bytes.
 _MIN_INTERVAL_STRIPES = 64
-_LOG_SIZE_RATIO = 8
+# A restart replays that log, so the ratio bounds its time: see journal/checkpoint-interval.md.
+_LOG_SIZE_RATIO = 2
 _MAX_HISTORY_COUNT = 8
 
 
@@ -35,8 +36,13 @@ def is_checkpoint_due(
     previous = snapshots.get(previous_index)
     if stripe_count < _MIN_INTERVAL_STRIPES or (previous and not previous.certified):
         return False
-    size = max((item.certified.size for item in snapshots.values() if item.certified), default=0)
-    return stripe_count * STRIPE_BYTES >= _LOG_SIZE_RATIO * size
+    return count_allowed_checkpoints(snapshots, stripe_count) > 0
+
+
+def count_allowed_checkpoints(snapshots: dict[int, Snapshot], stripe_count: int) -> int:
+    """Return how many checkpoints are together `_LOG_SIZE_RATIO` times smaller than that log."""
+    size = max((item.certified.size for item in snapshots.values() if item.certified), default=1)
+    return stripe_count * STRIPE_BYTES // (_LOG_SIZE_RATIO * size)
 
 
 def certify_snapshots(snapshots: dict[int, Snapshot], certified: Iterable[CheckpointId]) -> None:

@@ -19,7 +19,7 @@ from gradmesh.protocol.wire.entries import Header, RoundSum
 from gradmesh.protocol.wire.masks import encode_mask, pack_mask, unpack_mask
 from gradmesh.protocol.wire.settings import ProtocolSettings
 
-# Between two periodic checkpoints, departures may cause this many more.
+# Departures may cause this many checkpoints before the growth of the log allows further ones.
 _MAX_DEPARTURE_CHECKPOINTS = 4
 # While the contributors stay the same, the need for a repair changes slowly.
 _REVIEW_INTERVAL_ROUNDS = 16
@@ -299,7 +299,9 @@ class _TransitionBuilder:
             )
         if is_due:
             snapshots[self._index] = Snapshot(self._index, ledger.round, ledger.model)
-            ledger.periodic_index, ledger.stripe_count, ledger.departure_count = self._index, 0, 0
+            allowed_count = retention.count_allowed_checkpoints(snapshots, ledger.stripe_count)
+            ledger.departure_count = max(0, ledger.departure_count - allowed_count)
+            ledger.periodic_index, ledger.stripe_count = self._index, 0
         elif not self._has_new_snapshots:
             return
         base_index = retention.find_base_index(snapshots.values())
