@@ -35,6 +35,8 @@ def parse_arguments():
     parser.add_argument("--models", nargs="+", choices=MODEL_KEYS, default=["logistic", "mlp"])
     parser.add_argument("--seeds", nargs="+", type=int, default=[21, 22, 23])
     parser.add_argument("--undefended", action="store_true")
+    parser.add_argument("--fast", action="store_true", help="as for a large model")
+    parser.add_argument("--overlap", action="store_true")
     parser.add_argument("--processes", type=int, default=os.cpu_count())
     return parser.parse_args()
 
@@ -49,6 +51,7 @@ def iterate_rows(arguments):
         for placement, case, model in itertools.product(placements, cases, models):
             fields = {"worker_count": count, "data": data, "placement": placement, "model": model}
             fields |= {"is_defended": not arguments.undefended, **case}
+            fields |= {"is_fast": arguments.fast, "has_overlap": arguments.overlap}
             yield [Trial(seed=seed, **fields) for seed in arguments.seeds]
 
 

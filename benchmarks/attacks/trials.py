@@ -22,6 +22,7 @@ from benchmarks.attacks.data import (
 from benchmarks.attacks.placement import find_role_seed, parse_faults, place_attackers
 from gradmesh.data.batch import Batch
 from gradmesh.data.encoding import FeatureEncoding
+from gradmesh.optimizers.tables import MIN_SPARSE_ROW_COUNT
 from gradmesh.protocol import InfluenceConfig, Member, NetworkConfig, ProtocolSettings
 from gradmesh.provisioning.profiles import describe_tensors
 from gradmesh.simulation.attacks import FlippedLabels
@@ -29,6 +30,7 @@ from gradmesh.simulation.faults import FaultPlan
 from gradmesh.simulation.scenario import Scenario
 from gradmesh.simulation.simulator import Simulator
 from gradmesh.simulation.weight_test import create_topology, create_weight_test
+from gradmesh.training import built_in
 from gradmesh.worker.job_worker import create_checked_trainer, create_worker_learner, limit_threads
 
 WEIGHT_TEST = "weights"
@@ -45,6 +47,7 @@ class Trial(Struct, frozen=True, kw_only=True, omit_defaults=True):
 
     Attributes:
         has_wrong_labels: The selected workers are honest, but have the label 0 in every row.
+        is_fast: The job has the sparse table, the bits and the site sums of a large model.
         has_victim: The attackers' holdout has only the rows of one honest worker.
     """
 
@@ -59,10 +62,13 @@ class Trial(Struct, frozen=True, kw_only=True, omit_defaults=True):
     has_victim: bool = False
     has_early_stopping: bool = False
     has_curve: bool = False
+    is_fast: bool = False
+    has_overlap: bool = False
     seed: int = 11
 
     def create_baseline(self, is_defended=False):
         names = ("worker_count", "model", "data", "has_early_stopping", "has_curve", "seed")
+        names += ("is_fast", "has_overlap")
         return Trial(is_defended=is_defended, **{name: getattr(self, name) for name in names})
 
     def list_baselines(self):
@@ -164,11 +170,13 @@ def compute_entropy(rate):
 @np.errstate(all="ignore")
 def run_trial(directory, commit, trial):
     limit_threads(1)
+    # Each process runs one trial at a time.
+    built_in.MIN_SPARSE_ROW_COUNT = 0 if trial.is_fast else MIN_SPARSE_ROW_COUNT
     if trial.data == WEIGHT_TEST:
         scenario, attackers, evaluate_model = create_weight_scenario(trial)
     else:
         key = trial.data, trial.worker_count, trial.model, trial.seed, trial.has_early_stopping
-        task = load_task(directory / "data", commit, *key)
+        task = load_task(directory / "data", commit + "-fast" * trial.is_fast, *key)
         scenario, attackers, evaluate_model = create_fraud_job(trial, task)
     settings = replace(
         scenario.settings,
@@ -176,6 +184,11 @@ def run_trial(directory, commit, trial):
         network=NetworkConfig(start_timeout_seconds=START_TIMEOUT_SECONDS),
         seed=find_role_seed(scenario.create_membership(), attackers, trial.role, trial.seed),
     )
+    tracking = replace(settings.tracking, overlap=trial.has_overlap)
+    if trial.is_fast:
+        tracking = replace(tracking, share_bits=8, table_bits=4)
+        settings = replace(settings, min_large_parameter_count=0)
+    settings = replace(settings, tracking=tracking)
     plan, started_at = FaultPlan(faults=parse_faults(trial.attack, attackers)), time.process_time()
     scenario = dataclasses.replace(scenario, settings=settings, faults=plan, seed=trial.seed)
     simulator = Simulator(scenario)
