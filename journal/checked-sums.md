@@ -105,3 +105,11 @@ that is about 1% of the terms. In a late term at 100 workers it cost 44% of loss
 Co-signers could check too, but it takes three of six to block a version, so all would need the inputs. That doubles
 a head's upload, and the leader would have to relay them to co-signers that accept no connections. Leaving an
 aggregator whose sum is clipped would not help against one that stays just inside the radius.
+
+## Honest aggregators were accused
+
+In 2 of the first 74 defended fuzz cases from seed 500000, workers reported missing answers of an honest aggregator. In seed 500002, three did, which named it in `altered_sums`.
+
+A trace of the requests showed that the aggregator never got them. The accusers had restarted with old disks, and replayed entries that listed the votes of their previous
+process. They took those for their own votes, and started checks of sums that were 15 entries old. A worker now counts an entry only if it voted for its parent itself,
+after the log had confirmed its process. An aggregator also keeps an answer for a link timeout, so a connection that is dialed again does not lose it.

@@ -1,6 +1,6 @@
 # A clip for each key, and fraud waves
 
-All figures are from lockstep runs of logistic regression with 20 workers and 256 rounds, one run each. Neither rule is in the product.
+All figures are from lockstep runs of logistic regression with 20 workers and 256 rounds, one run each.
 
 ## An attack on one honest worker
 
@@ -13,8 +13,19 @@ Each worker has 40 private keys. The attacker has the victim's held-out rows, an
 | A worker's values in rows that its shard lacks are replaced by the median | 0.450 | 0.436, 0.436 |
 
 The second rule clips each key's only owner. The third removes the attack at no cost, but it had each shard's true keys. The statistics have only frequent
-keys, as of provisioning. It would silently drop every merchant that a shard gains later, and a factor for each row breaks the linear checksum. Once a push has only
-the rows in use, without the regularizer, a parent could count rows that another shard owns as longer, with one factor as now.
+keys, as of provisioning. It would silently drop every merchant that a shard gains later, and a factor for each row breaks the linear checksum. 
+
+**Chosen:** in one worker's fold, a row that another shard owns counts 4 times. There is still one factor, and nothing is dropped. A shard that gains such a key pays only in length.
+The figures are the rise of the victim's loss on `own_keys`, seed 21, as a fraction of a constant prediction's loss.
+
+| Attack on one worker | Before, simulator | After, lockstep |
+|---|---|---|
+| Logistic, an offset at 0.95 of the radius | 43% | 7.5%, and 14% on seed 22 |
+| MLP, a bias shaped for the norm | 18% | 6.7% |
+| MLP, the offset | 19% | 20% |
+
+The last attack does not depend on the victim's rows of the table, so it probably acts through the shared layers. A fifth of the victim's keys also share a bucket with another shard's, and have no owner.
+Keys beyond a shard's 256 most frequent ones, and attackers that were added later, are not covered.
 
 ## A new fraud wave
 

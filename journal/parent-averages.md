@@ -53,7 +53,3 @@ An average has 20 kB and 149 kB. The fold's signs and additions are NumPy calls 
 
 - That 8 bits suffice for an average. Table rows are scaled by up to 32 before the fold, and share a block with the numeric weights.
 - That an average above the radius should block all pushes. The radius fluctuates, so that zeroed short, honest ones.
-
-## Open
-
-A calibration has the whole table, from every worker. With sparse pushes it should have only the rows in use; leaving tables out of the growth limit is not measured.

@@ -86,3 +86,22 @@ A table divided its positive `k` by the root of `k` squares, and the negatives a
 It now divides each gradient before the momentum, with half of that gradient's square in the divisor. That needs no third array.
 In 20 lockstep simulations with 300 to 20,000 keys and 64 to 2,000 rounds, the held-out loss changed by -0.56% to +0.35%.
 The test is `test_each_early_positive_of_a_key_cancels_its_negatives`. It has positives at equal intervals; random ones leave a part of the bias.
+
+## The clip and rare positives
+
+With one positive row in ten rounds of a worker, most averages have none, so their median does not predict the length of one. The clip then removed only positives.
+Lockstep runs of `benchmarks.attacks --data rare`, 20 workers, logistic regression and the MLP. The first column has three seeds, and the second the worst of three informed biases on seed 21.
+
+| Rule | Predicted rate without an attack | Rise of the loss under attack |
+|---|---|---|
+| Before | -4.7% to -20% | 5.9% |
+| The radius is at least 8 mean positive rows, at their weight in the average, and one row may shrink the model | 0.0% to +0.5% | 2,177% |
+| That, and an average spans 16 positives | 0.0% to +1.2% | 78% |
+| **The same with 4 rows** | -3.3% to +1.3% | 13% |
+
+Without the allowance for shrinking, 32 rows left the rate up to 0.8% low and the lowest weight at 0.994, instead of 1.000.
+
+Wrong guess: that this floor is harmless, because honest radii reach it as soon as the median has a positive. Its unit is the zero-label gradient, which grows with
+the predicted rate. With a window of 10 rounds, an attacker raised that rate, and with it its own radius. A longer window keeps the burst and lowers the sustained rate.
+
+The cost remains: attacks on such data do twice the harm, and raised the predicted rate by up to 90%, against 33%. Two positives of one worker early in a term are still clipped.
