@@ -108,7 +108,7 @@ aggregator whose sum is clipped would not help against one that stays just insid
 
 ## Honest aggregators were accused
 
-In 2 of the first 74 defended fuzz cases from seed 500000, workers reported missing answers of an honest aggregator. In seed 500002, three did, which named it in `altered_sums`.
+In 2 of 22 defended fuzz cases from seed 500000 on, workers reported missing answers of an honest aggregator. In seed 500002, three did, which named it in `altered_sums`.
 
 A trace of the requests showed that the aggregator never got them. The accusers had restarted with old disks, and replayed entries that listed the votes of their previous
 process. They took those for their own votes, and started checks of sums that were 15 entries old. A worker now counts an entry only if it voted for its parent itself,

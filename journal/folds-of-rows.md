@@ -52,3 +52,9 @@ On seed 21 alone, the worst attacks were close enough, and I had converted all c
 
 - A smoothing of 0.95 left the worst attack on the MLP at 12.1%, against 12.0%. There the radius comes from the differences between shards, not from noise.
 - A parent merged calibrations only in the round in which they were due. With overlap they arrive a round later. It now merges them whenever half of its weight has one, which attackers cannot have.
+
+## Sparse tables under attack
+
+With a sparse table, the worst attack on hotspots cost logistic regression 42.5% in lockstep, against 34.8% with a dense one. I suspected the growth limit, which
+sees only a sparse table's frequent rows. With all rows it was 42.5% too, and 4 bits changed nothing. The attack had changed: a sparse gradient lacks the regularizer, so the attacker
+now ascends the held-out loss itself. That attack costs 39.3% on the dense table.
