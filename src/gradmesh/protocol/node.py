@@ -104,8 +104,7 @@ class Node:
         self._outbox = Outbox(
             links,
             self._log,
-            Gossip(membership, self.election, network.link_timeout_seconds),
-            self.notices,
+            Gossip(membership, self.election, self.notices, network.link_timeout_seconds),
             Replicator(self._log, store, links, vectors, files.digests, job_log.get_base, emit),
             vectors,
             self._checker,

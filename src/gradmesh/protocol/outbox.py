@@ -9,7 +9,6 @@ from gradmesh.protocol.consensus.log import ReplicatedLog
 from gradmesh.protocol.overlay.copies import VectorExchange
 from gradmesh.protocol.overlay.gossip import Gossip
 from gradmesh.protocol.overlay.links import Link, LinkTable
-from gradmesh.protocol.overlay.notices import NoticeBoard
 from gradmesh.protocol.overlay.replication import Replicator
 from gradmesh.protocol.overlay.timeouts import Timeouts
 from gradmesh.protocol.reduce.checks import SumChecker
@@ -28,7 +27,6 @@ class Outbox:
     links: LinkTable
     log: ReplicatedLog
     gossip: Gossip
-    notices: NoticeBoard
     replicator: Replicator
     vectors: VectorExchange
     checker: SumChecker
@@ -52,8 +50,8 @@ class Outbox:
         links, log, router = self.links, self.log, roles.router
         path = None if is_blocked else router.path
         state = replace(self.waits.state, term=roles.term, path=path)
-        offered = state, subtree, log.public_head, self.notices.revision, self.gossip.poll(now)
-        if offered != self._offered:
+        offered = state, subtree, log.public_head
+        if self.gossip.poll(state, now) or offered != self._offered:
             self._offered = offered
             links.mark_due(links.live_links)
         self.replicator.select_source(router.parent, now, is_waiting=self.waits.is_waiting)
@@ -74,11 +72,13 @@ class Outbox:
             state = replace(state, subtree=connected, lagging=lagging, slow=silent, is_pulling=True)
         elif link is self.replicator.source:
             state = replace(state, is_pulling=True)
+        elif not link.state.is_pulling:
+            state = self.gossip.state
         if digests := self.vectors.list_missing_vectors(link):
             state = replace(state, missing_vectors=digests)
         self.gossip.offer_term(link)
         link.offer_message("state", state, state)
-        self.notices.offer_notices(link)
+        self.gossip.offer_notices(link)
         if link.state.is_pulling and link in self.links.live_links:
             self.replicator.offer_entries(link, is_root=link.peer in roles.copy_receivers)
         self.vectors.answer_requests(link)

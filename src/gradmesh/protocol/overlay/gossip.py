@@ -1,41 +1,61 @@
-"""Amendments, terms and view changes travel in both directions on every live link."""
+"""Amendments, terms, view changes and notices travel in both directions on every live link."""
 
 import math
 from typing import cast
 
 from gradmesh.protocol.consensus.members import Membership
 from gradmesh.protocol.consensus.terms import Election
-from gradmesh.protocol.overlay.links import Link
+from gradmesh.protocol.overlay.links import UNKNOWN_STATE, Link
+from gradmesh.protocol.overlay.notices import NoticeBoard
 from gradmesh.protocol.wire.entries import TERMS_PER_VERSION
-from gradmesh.protocol.wire.messages import Amendments, ViewChanges
+from gradmesh.protocol.wire.messages import Amendments, Notices, PeerState, ViewChanges
 from gradmesh.protocol.wire.signatures import Envelope
 
-# Without batches, each request would cross each link in a packet of its own.
-_BATCHES_PER_TIMEOUT = 64
+# Without batches, each request, notice and path would cross each link in a packet of its own.
+_BATCHES_PER_TIMEOUT = 16
 
 
 class Gossip:
-    """`deadline` is the time of the next batch of view changes."""
+    """A change enters a batch at once, unless the previous batch is recent.
 
-    def __init__(self, membership: Membership, election: Election, timeout_seconds: float) -> None:
+    Attributes:
+        state: This worker's, as of the latest batch.
+        deadline: The time of the next batch.
+    """
+
+    def __init__(
+        self,
+        membership: Membership,
+        election: Election,
+        notices: NoticeBoard,
+        timeout_seconds: float,
+    ) -> None:
         self._membership = membership
         self._election = election
+        self._board = notices
         self._batch_seconds = timeout_seconds / _BATCHES_PER_TIMEOUT
         self._batched_at = -math.inf
-        self._batch_key = (0, 0)
-        self._batch: frozenset[Envelope] = frozenset()
+        self._batch_key: object = None
+        self._urgent_key: object = None
+        self._requests = self._notices = frozenset[Envelope]()
+        self.state = UNKNOWN_STATE
         self.deadline = math.inf
 
-    def poll(self, now: float) -> tuple[int, int]:
-        """Return a value that changes with each batch."""
-        election, self.deadline = self._election, math.inf
-        if self._batch_key != (key := (election.term, election.request_mask)):
-            if election.requests and now < self._batched_at + self._batch_seconds:
-                self.deadline = self._batched_at + self._batch_seconds
-            else:
-                self._batch_key, self._batch = key, frozenset(election.requests.values())
-                self._batched_at = now if self._batch else -math.inf
-        return self._batch_key
+    def poll(self, state: PeerState, now: float) -> bool:
+        """Return whether there is a new batch. Bad news about this worker is never delayed."""
+        election, board, self.deadline = self._election, self._board, math.inf
+        if self._batch_key == (key := (state, election.request_mask, board.revision)):
+            return False
+        urgent_key = state.term, election.proposed_term, board.own_kind
+        has_lost_path = state.path is None and self.state.path is not None
+        deadline = self._batched_at + self._batch_seconds
+        if now < deadline and urgent_key == self._urgent_key and not has_lost_path:
+            self.deadline = deadline
+            return False
+        self._batch_key, self._urgent_key, self._batched_at = key, urgent_key, now
+        self.state, self._notices = state, board.envelopes
+        self._requests = frozenset(election.requests.values())
+        return True
 
     def offer_term(self, link: Link) -> None:
         """Until the peer has told its term, offer everything, which saves a round trip."""
@@ -45,10 +65,18 @@ class Gossip:
             link.offer_message("amendments", membership.version, amendments)
         if peer_term < election.certified_term:
             link.offer_message("certificate", election.certified_term, election.certificate)
-        if self._batch and peer_term <= election.term:
-            unsent = self._batch - cast(
-                frozenset[Envelope], link.get_key("requests") or frozenset()
-            )
-            if unsent:
-                envelopes = tuple(sorted(unsent, key=lambda envelope: envelope.index))
-                link.offer_message("requests", self._batch, ViewChanges(envelopes))
+        if peer_term <= election.term and (
+            unsent := _list_unsent(link, "requests", self._requests)
+        ):
+            link.offer_message("requests", self._requests, ViewChanges(unsent))
+
+    def offer_notices(self, link: Link) -> None:
+        if unsent := _list_unsent(link, "notices", self._notices):
+            link.offer_message("notices", self._notices, Notices(unsent))
+
+
+def _list_unsent(link: Link, slot: str, envelopes: frozenset[Envelope]) -> tuple[Envelope, ...]:
+    sent = cast(frozenset[Envelope], link.get_key(slot) or frozenset())
+    if sent is envelopes or not envelopes:
+        return ()
+    return tuple(sorted(envelopes - sent, key=lambda item: (item.index, item.content)))

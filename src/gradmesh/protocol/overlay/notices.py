@@ -5,13 +5,11 @@ One failed worker may only have a bad shard, so the others exit only if they can
 
 from collections.abc import Iterable
 from contextlib import suppress
-from typing import cast
 
 from gradmesh.errors import DivergenceError, InputError
 from gradmesh.protocol.consensus.roster import Roster
-from gradmesh.protocol.overlay.links import Link
 from gradmesh.protocol.wire.masks import create_mask, list_indexes
-from gradmesh.protocol.wire.messages import MAX_NOTICE_LENGTH, Notice, NoticeKind, Notices
+from gradmesh.protocol.wire.messages import MAX_NOTICE_LENGTH, Notice, NoticeKind
 from gradmesh.protocol.wire.signatures import (
     Envelope,
     Signer,
@@ -29,15 +27,15 @@ class NoticeBoard:
         self._index = index
         self._signer = signer
         self._notices: dict[tuple[int, bool], tuple[Notice, Envelope]] = {}
-        self._own_kind: NoticeKind = "restarted"
-        self._envelopes: frozenset[Envelope] = frozenset()
+        self.own_kind: NoticeKind = "restarted"
+        self.envelopes: frozenset[Envelope] = frozenset()
         self.revision = 0
 
     def announce_finding(self, sequence: int, message: str) -> None:
         self._add_own_notice(Notice("lost_commits", sequence, message[:MAX_NOTICE_LENGTH]))
 
     def announce_state(self, kind: NoticeKind) -> None:
-        self._own_kind, held = kind, self._notices.get((self._index, False))
+        self.own_kind, held = kind, self._notices.get((self._index, False))
         if held is None or held[0].kind != kind:
             self._add_own_notice(Notice(kind, held[0].sequence + 1 if held else 0))
 
@@ -50,19 +48,13 @@ class NoticeBoard:
                 if held is None or notice.sequence > held[0].sequence:
                     verify_envelope(self._signer, envelope, Notice)
                     self._notices[key] = notice, envelope
-                    self._envelopes ^= {envelope, *(held[1:] if held else ())}
+                    self.envelopes ^= {envelope, *(held[1:] if held else ())}
                     self.revision += 1
-        if (own := self._notices.get((self._index, False))) and own[0].kind != self._own_kind:
-            self.announce_state(self._own_kind)
+        if (own := self._notices.get((self._index, False))) and own[0].kind != self.own_kind:
+            self.announce_state(self.own_kind)
 
     def _add_own_notice(self, notice: Notice) -> None:
         self.receive_notices([sign_statement(self._signer, self._index, notice)])
-
-    def offer_notices(self, link: Link) -> None:
-        sent = cast(frozenset[Envelope], link.get_key("notices") or frozenset())
-        if sent is not self._envelopes and (unsent := self._envelopes - sent):
-            envelopes = tuple(sorted(unsent, key=lambda item: (item.index, item.content)))
-            link.offer_message("notices", self._envelopes, Notices(envelopes))
 
     def find_workers(self, kind: NoticeKind) -> int:
         return create_mask(
