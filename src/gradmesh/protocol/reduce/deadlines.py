@@ -108,7 +108,7 @@ class RoundDeadline:
         self._links = links
         self._network = inbox.context.settings.network
         self._slack = Slack(inbox.context)
-        self._closed_at = math.inf
+        self._closed_at = self._previous_seconds = math.inf
         self._pace_deadline = inbox.started_at + self._network.liveness_timeout_seconds
         self.start_round()
 
@@ -127,6 +127,7 @@ class RoundDeadline:
         own = self._inbox.find_arrival(1 << context.roster.get_leader(context.term), 1)
         self._slack.record_round(self._inbox.started_at, self._reported_at, now)
         closed_at, self._closed_at = self._closed_at, now
+        self._previous_seconds = now - self._inbox.started_at
         return max(0.0, min(max(self._reported_at, own.time if own else now), now) - closed_at)
 
     def find_deadline(self, subtree: Subtree, now: float) -> float:
@@ -160,7 +161,9 @@ class RoundDeadline:
         absent_mask = context.plan.awaited_mask & context.present_mask & context.roster.mask
         if not (absent_mask := absent_mask & ~inbox.answered_mask):
             return -math.inf
-        deadline = scale_time(inbox, self._reported_at)
+        # The failure itself may have lengthened this round.
+        max_seconds = max(self._previous_seconds, self._network.link_timeout_seconds / 2)
+        deadline = min(scale_time(inbox, self._reported_at), self._reported_at + max_seconds)
         if not self._may_run(absent_mask & ~subtree.connected_mask, self._reported_at, now):
             # A dial may have failed long ago, and a small job must omit no worker for that.
             return -math.inf if context.roster.attacker_count else deadline
