@@ -16,7 +16,9 @@ from torch.optim.lr_scheduler import MultiStepLR
 from torch.utils.data import DataLoader
 
 from gradmesh.api import stop_job
+from gradmesh.client.status import get_job_status
 from gradmesh.errors import GradmeshError, InputError
+from gradmesh.protocol.progress.completion import Completion
 from gradmesh.pytorch import MeshOptimizer
 from gradmesh.pytorch.loop_driver import LoopDriver
 
@@ -87,6 +89,19 @@ def test_program_is_told_of_a_missing_worker(provision_kits, tmp_path):
     with pytest.warns(RuntimeWarning, match=r"workers \[2\]"), ThreadPoolExecutor(3) as executor:
         first, *_ = executor.map(run_worker, range(3))
     assert first.missing_workers == (2,) and first.applied_weights[2] < 0.98
+
+
+def test_program_continues_while_its_finished_worker_answers(provision_kits, tmp_path, monkeypatch):
+    provision_kits(tmp_path, 1, "rounds = 3\nlocal_steps = 1")
+    with monkeypatch.context() as patch:
+        patch.setattr(Completion, "may_exit", lambda *_: False)
+        model, optimizer = start_worker(tmp_path, 0)
+        while not optimizer.is_finished:
+            model[0].backward()
+            optimizer.step()
+        assert model[0].item() == -3
+        assert get_job_status(tmp_path / "kits").workers[0].state == "finished"
+    optimizer.close()
 
 
 def test_forked_child_does_not_keep_the_port(provision_kits, tmp_path):

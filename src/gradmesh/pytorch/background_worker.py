@@ -23,6 +23,7 @@ from gradmesh.pytorch.loop_driver import LoopDriver
 from gradmesh.pytorch.loop_learner import LoopCall, LoopLearner
 from gradmesh.worker.components import WorkerComponents
 from gradmesh.worker.driver import WorkerDriver
+from gradmesh.worker.lifecycle import get_worker_index
 from gradmesh.worker.process import run_learner
 from gradmesh.worker.publication import TrainedModel
 from gradmesh.worker.stop_signals import list_stop_signals
@@ -65,20 +66,29 @@ class _LearnerProxy:
 
 
 class BackgroundWorker:
+    """After the job, it answers clients and late workers while the program continues."""
+
     def __init__(self, kit: Kit, state_directory: Path, parameter_count: int) -> None:
+        member = kit.create_membership().members.get(get_worker_index(kit))
+        self._resources = {state_directory.resolve(), member and member.address} - {None, ""}
+        for other in list(_open_workers):
+            if other._is_finished and other._resources & self._resources:
+                other.close()
         self._events: SimpleQueue[_Call | TrainedModel | Exception | None] = SimpleQueue()
         self._results: SimpleQueue[object] = SimpleQueue()
         self._is_closed = self._has_pending_call = False
+        self._is_finished: bool = False
         self._request_stop: Callable[[], object] = lambda: None
+        self._read_unapplied_state: Callable[[], LearnerState | None] = lambda: None
         self._final_state: LearnerState | None = None
         arguments = kit, state_directory, parameter_count
         self._thread = threading.Thread(target=self._run_worker, args=arguments, daemon=True)
-        self._thread.start()
         _open_workers.add(self)
+        self._thread.start()
         _replace_sigterm_handler(signal.SIG_DFL, _raise_stop_error)
 
     def run_calls(self, learner: LoopLearner) -> LoopCall[TrainedModel]:
-        """Execute the core's calls until the worker has exited, and return the job's result."""
+        """Execute the core's calls until the job has ended, and return its result."""
         try:
             while callable(event := self._events.get()):
                 self._has_pending_call = True
@@ -87,15 +97,17 @@ class BackgroundWorker:
         except (KeyboardInterrupt, SystemExit):
             self.close()
             raise
-        self.close()
-        if isinstance(event, Exception):
-            raise event
-        if self._final_state:
-            yield from learner.load_state(self._final_state)
-        return event or _raise_stop_error()
+        if not isinstance(event, TrainedModel):
+            self.close()
+            raise event or _create_stop_error()
+        _restore_sigterm_handler()
+        if state := self._final_state:
+            self._final_state = None
+            yield from learner.load_state(state)
+        return event
 
     def close(self) -> None:
-        """Abandon the round in progress. A restart resumes from the last durable round."""
+        """Abandon the round in progress, or wait for the exit that follows the job's end."""
         if self._has_pending_call and not self._is_closed:
             logging.getLogger(__name__).warning(
                 "the training loop ended before the job, so the module does not hold the final "
@@ -104,12 +116,10 @@ class BackgroundWorker:
         self._is_closed = True
         # The loop is closed if the worker has already exited.
         with suppress(RuntimeError):
-            self._request_stop()
+            if not self._is_finished:
+                self._request_stop()
         self._thread.join()
-        self._request_stop = lambda: None
-        _open_workers.discard(self)
-        if not _open_workers:
-            _replace_sigterm_handler(_raise_stop_error, signal.SIG_DFL)
+        _restore_sigterm_handler()
 
     def _run_call(self, call: _Call) -> object:
         self._events.put(call)
@@ -128,16 +138,21 @@ class BackgroundWorker:
                 state_directory,
                 lambda: np.zeros(parameter_count, np.float32),
                 open_learner,
-                save_result=self._read_final_state,
+                save_result=self._publish_result,
                 create_driver=self._create_driver,
             )
-            self._events.put(result)
+            if not self._is_finished:
+                self._events.put(result)
         except Exception as error:
             self._events.put(error)
+        finally:
+            self._request_stop = self._read_unapplied_state = lambda: None
+            _open_workers.discard(self)
 
-    def _read_final_state(self, _: TrainedModel) -> None:
+    def _publish_result(self, result: TrainedModel) -> None:
         """The job can end while the loop pauses."""
-        self._final_state = self._read_unapplied_state()
+        self._final_state, self._is_finished = self._read_unapplied_state(), True
+        self._events.put(result)
 
     def _create_driver(self, components: WorkerComponents) -> WorkerDriver:
         self._read_unapplied_state = components.node.read_unapplied_state
@@ -160,10 +175,19 @@ def _execute_call(call: _Call, learner: LoopLearner) -> LoopCall[object]:
         return error
 
 
-def _raise_stop_error(*_: object) -> NoReturn:
+def _create_stop_error() -> WorkerStoppedError:
     # The interpreter prints nothing for this error.
     logging.getLogger(__name__).warning(_STOP_MESSAGE)
-    raise WorkerStoppedError(_STOP_MESSAGE)
+    return WorkerStoppedError(_STOP_MESSAGE)
+
+
+def _raise_stop_error(*_: object) -> NoReturn:
+    raise _create_stop_error()
+
+
+def _restore_sigterm_handler() -> None:
+    if all(worker._is_finished for worker in list(_open_workers)):
+        _replace_sigterm_handler(_raise_stop_error, signal.SIG_DFL)
 
 
 def _replace_sigterm_handler(expected: object, handler: Any) -> None:

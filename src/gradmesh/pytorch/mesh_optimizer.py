@@ -236,7 +236,7 @@ class MeshOptimizer:
                 self.step_index = max(self.step_index, (epoch + 1) * position_count)
 
     def close(self) -> None:
-        """Stop the worker. This also happens when the job ends and when the process exits."""
+        """Stop the worker, or wait for a finished one to exit. The process's exit does so too."""
         self._is_running = False
         self._worker.close()
 
