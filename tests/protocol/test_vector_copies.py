@@ -71,6 +71,7 @@ def test_each_site_sends_one_sum_to_each_root_and_no_total_crosses():
     crossing = [(s, m) for s, r, m in records if s // 8 != r // 8 and get_vector(m)]
     full = [(sender, message) for sender, message in crossing if get_vector(message).share]
     assert not any(isinstance(m, Entries) or getattr(m, "is_total", False) for _, m in full)
+    assert not any(isinstance(m, Entries) and get_vector(m).share for *_, m in records)
     # Seven roots, of which the site has one or two. The leader's site also sends the leader's push.
     counts = sorted(count / round_count for count in Counter(s // 8 for s, _ in full).values())
     assert counts[0] > 4.5 and counts[-2] < 6.5 and counts[-1] < 12.5

@@ -76,7 +76,8 @@ class VectorExchange:
                     del peer.retained[slot]
                     link.discard_slot(slot)
             for digest, index in list(peer.sent_digests.items()):
-                if index < head.index and digest not in peer.retained.get("entries", ()):
+                # The new entry is offered next, without its vector if that has a slot.
+                if index + 1 < head.index and digest not in peer.retained.get("entries", ()):
                     del peer.sent_digests[digest]
                     link.discard_slot(digest)
             if peer == _Peer():

@@ -81,6 +81,9 @@ class Link:
             self._outgoing.append((slot, message))
             self.is_needed |= not message.is_gossip
 
+    def has_large_message(self) -> bool:
+        return any(message.vector_bytes >= MIN_CHUNK_BYTES for _, message in self._outgoing)
+
     def discard_slot(self, slot: Hashable) -> None:
         self._keys.pop(slot, None)
 
@@ -265,7 +268,8 @@ class LinkTable:
     def flush_links(
         self, head: EntryId, committed_index: int, retry_seconds: float, now: float
     ) -> Iterator[Send]:
-        links, self.due_links = self.due_links, {}
+        # Encrypting a large message would delay the small ones on other links.
+        links, self.due_links = sorted(self.due_links, key=Link.has_large_message), {}
         for link in links:
             for packet in link.create_packets(self._incarnation, head, committed_index):
                 packet.is_probe |= link.is_dialed and link not in self.live_links
