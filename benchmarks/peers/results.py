@@ -53,7 +53,7 @@ def merge_records(trial: Trial, records: Sequence[WorkerRecord]) -> Result:
     if not all(record.finish_time and record.gradients for record in records):
         return result
     result.loss = records[0].loss
-    start_time = median(record.gradients[0][0] for record in records)
+    start_time = max(record.gradients[0][0] for record in records)
     result.seconds = median(record.finish_time for record in records) - start_time
     if result.seconds < PARTITION_INTERVAL[1] * (trial.fault_seconds or 0):
         errors.append(f"the run ended before its last fault: fault_seconds={trial.fault_seconds}")

@@ -13,6 +13,7 @@ from gradmesh.protocol.wire.messages import (
     VectorCopy,
     encode_packet,
 )
+from gradmesh.provisioning.tree_layout import analyze_layout
 from gradmesh.simulation.simulator import Simulator
 from gradmesh.simulation.weight_test import create_topology
 from tests.protocol.cluster import (
@@ -76,6 +77,23 @@ def test_each_site_sends_one_sum_to_each_root_and_no_total_crosses():
     counts = sorted(count / round_count for count in Counter(s // 8 for s, _ in full).values())
     assert counts[0] > 4.5 and counts[-2] < 6.5 and counts[-1] < 12.5
     assert not [(s, r) for s, r, m in records if isinstance(m, PeerState) and m.missing_vectors]
+
+
+@pytest.mark.parametrize("topology", ["six_sites", "neutral_zone"])
+def test_the_layout_predicts_the_vectors_between_sites(topology):
+    simulator = create_simulator(topology, settings=create_large_settings())
+    run_to_position(simulator, 10)
+    records, first_index = record_messages(simulator), get_head_index(simulator)
+    run_to_position(simulator, 40)
+    roster = simulator.workers[0].node.election.roster
+    vectors = [
+        get_vector(message)
+        for sender, receiver, message in records
+        if roster.members[sender].site != roster.members[receiver].site
+    ]
+    count = sum(bool(v and v.share) for v in vectors) / (get_head_index(simulator) - first_index)
+    layout = analyze_layout(roster, [1.0] * len(roster.members), has_large_vectors=True)
+    assert count == pytest.approx(layout.cross_site_vectors, rel=0.2)
 
 
 @pytest.mark.parametrize("is_announced", [False, True])

@@ -31,8 +31,8 @@ def test_a_site_with_an_aggregator_exchanges_two_vectors():
     layout = analyze_sites(a=(2, "a"), b=(20, "ab"), c=(20, "ac"), d=(20, "a"))
     assert (layout.candidates, layout.quorum_size, layout.depth) == ((0, 1), 33, 2)
     assert layout.sites_without_aggregator == {"d": 40}
-    # 6 co-signers get 24 inputs each, and 6 of those come from their own site.
-    assert layout.cross_site_vectors == 44 + 6 * 24 - 6
+    # The leader sends its 24 inputs to each of 6 co-signers in other sites.
+    assert layout.cross_site_vectors == 44 + 6 * 24
 
 
 @pytest.mark.parametrize(

@@ -184,7 +184,9 @@ def analyze_provisioned_layout(manifest: Manifest) -> TreeLayout:
     weights = list(map(manifest.compute_objective_weight, row_counts))
     job = manifest.job
     roster = Roster(membership, job.training.seed, is_defended=job.influence.enabled)
-    return analyze_layout(roster, weights)
+    size = sum(tensor.row_count * tensor.width for tensor in manifest.tensors)
+    is_large = size >= job.create_protocol_settings().min_large_parameter_count
+    return analyze_layout(roster, weights, has_large_vectors=is_large)
 
 
 def _check_topology(

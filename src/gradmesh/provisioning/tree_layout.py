@@ -57,21 +57,23 @@ def compute_effective_node_count(weights: Sequence[float], speeds: Sequence[floa
     return sum(weights) ** 2 / variance
 
 
-def analyze_layout(roster: Roster, weights: Sequence[float]) -> TreeLayout:
+def analyze_layout(
+    roster: Roster, weights: Sequence[float], *, has_large_vectors: bool = False
+) -> TreeLayout:
     """`weights` has the objective weight of each member with rows."""
     members = roster.members
     graph = SiteGraph(roster)
     depth = cross_site_vectors = 0
     site_vectors: Counter[str] = Counter()
     for term in range(len({members[index].site for index in graph.candidates})):
-        plan = TreePlan(roster, term, roster.mask)
+        plan = TreePlan(roster, term, roster.mask, has_large_vectors)
         # A push and a pull use each link.
         paths = 2 * [[index, *plan.list_ancestors(index)] for index in members]
         links = [[members[index].site for index in path[:2]] for path in paths if len(path) > 1]
         counts = Counter(child for child, parent in links if child != parent)
         depth = max(depth, max(map(len, paths)) - 1)
         vector_count = counts.total() + _count_cross_site_copies(
-            roster, term, paths[: len(members)]
+            roster, term, paths[: len(members)], has_large_vectors
         )
         cross_site_vectors = max(cross_site_vectors, vector_count)
         site_vectors |= counts
@@ -105,14 +107,22 @@ def _count_tolerated_attackers(roster: Roster, weights: Sequence[float]) -> int:
     return sum(weight <= max_weight for weight in accumulate(largest))
 
 
-def _count_cross_site_copies(roster: Roster, term: int, push_paths: list[list[int]]) -> int:
-    """Each co-signer gets every input of the leader: from its sender, or else from the leader."""
-    members, leader = roster.members, roster.get_leader(term)
-    senders = [path[0] for path in push_paths if len(path) <= 2]
-    return sum(
-        members[sender if roster.membership.can_dial(sender, cosigner) else leader].site
-        != members[cosigner].site
-        for cosigner in roster.list_cosigners(term)
-        for sender in senders
-        if sender != cosigner
-    )
+def _count_cross_site_copies(
+    roster: Roster, term: int, push_paths: list[list[int]], has_large_vectors: bool
+) -> int:
+    """Each co-signer gets every input of the leader. With large vectors, it pulls no total."""
+    members, leader, can_dial = roster.members, roster.get_leader(term), roster.membership.can_dial
+    senders, count = [path[0] for path in push_paths if len(path) <= 2], 0
+    parents = {path[0]: path[1] for path in push_paths if len(path) > 1}
+    for cosigner in roster.list_cosigners(term):
+        site = members[cosigner].site
+        for sender in senders:
+            is_dialed = (
+                cosigner in senders
+                and sender in roster.list_cosigners(term)
+                and can_dial(cosigner, sender)
+            )
+            is_direct = sender == cosigner or can_dial(sender, cosigner) or is_dialed
+            count += members[sender if has_large_vectors and is_direct else leader].site != site
+        count -= has_large_vectors and members[parents.get(cosigner, cosigner)].site != site
+    return count
