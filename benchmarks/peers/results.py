@@ -11,6 +11,9 @@ from benchmarks.peers.task import Task
 from benchmarks.peers.trial import Trial, WorkerRecord
 from benchmarks.peers.workloads import BATCH_SIZE, Settings
 
+# Below gradmesh's default `network.start_timeout_seconds`.
+_MAX_START_SECONDS = 18
+
 
 @dataclass
 class Result:
@@ -54,6 +57,8 @@ def merge_records(trial: Trial, records: Sequence[WorkerRecord]) -> Result:
         return result
     result.loss = records[0].loss
     start_time = max(record.gradients[0][0] for record in records)
+    if start_time > min(record.gradients[0][0] for record in records) + _MAX_START_SECONDS:
+        errors.append("a worker started so late that the others may have trained without it")
     result.seconds = median(record.finish_time for record in records) - start_time
     if result.seconds < PARTITION_INTERVAL[1] * (trial.fault_seconds or 0):
         errors.append(f"the run ended before its last fault: fault_seconds={trial.fault_seconds}")

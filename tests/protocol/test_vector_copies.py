@@ -79,7 +79,7 @@ def test_each_site_sends_one_sum_to_each_root_and_no_total_crosses():
     assert not [(s, r) for s, r, m in records if isinstance(m, PeerState) and m.missing_vectors]
 
 
-@pytest.mark.parametrize("topology", ["six_sites", "neutral_zone"])
+@pytest.mark.parametrize("topology", ["six_sites", "neutral_zone", "chain"])
 def test_the_layout_predicts_the_vectors_between_sites(topology):
     simulator = create_simulator(topology, settings=create_large_settings())
     run_to_position(simulator, 10)

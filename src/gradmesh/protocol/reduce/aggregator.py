@@ -36,6 +36,8 @@ class Aggregator:
         self._first_deadline = SumDeadline(inbox)
         self._round: tuple[int, EntryId] | None = None
         self._revision = self._answered_mask = 0
+        # The workers whose signed votes have come through this one. A subtree is only a claim.
+        self._proven_mask = 0
         self._summed_at = 0.0
         self._is_summing = False
         self._submission: Submission | None = None
@@ -58,6 +60,7 @@ class Aggregator:
             self._first_deadline.record_sum(find_expected_workers(inbox, subtree), now)
         self._round, self._revision = (link.peer, inbox.context.head), inbox.revision
         self._answered_mask, self._summed_at = inbox.answered_mask, now
+        self._proven_mask |= inbox.answered_mask
         self._sum_pushes(inbox.list_pushes(link.peer, self._router.children), link.peer, now)
 
     @property
@@ -86,10 +89,19 @@ class Aggregator:
         is_complete = not expected_mask & ~inbox.answered_mask
         if is_complete and (is_first or expected_mask & ~self._answered_mask):
             return -math.inf
+        context, network = inbox.context, inbox.context.settings.network
         if is_first:
-            return self._first_deadline.find_deadline(expected_mask, list(self._router.children))
-        limit = self._summed_at + inbox.context.settings.network.link_timeout_seconds
-        return min(scale_time(inbox, self._summed_at), limit)
+            deadline = self._first_deadline.find_deadline(
+                expected_mask, list(self._router.children)
+            )
+        else:
+            deadline = self._summed_at + network.link_timeout_seconds
+            deadline = min(scale_time(inbox, self._summed_at), deadline)
+        missing_count = (expected_mask & self._proven_mask & ~inbox.answered_mask).bit_count()
+        if context.has_large_vectors and missing_count > context.roster.attacker_count:
+            # The leader would wait for those workers, so a partial sum would only take bandwidth.
+            return max(deadline, inbox.started_at + network.liveness_timeout_seconds)
+        return deadline
 
     def _sum_pushes(self, pushes: list[Push], parent: int, now: float) -> None:
         context, (selected, duplicate_mask) = self._inbox.context, select_pushes(pushes)
