@@ -34,7 +34,7 @@ class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
     round_count: int
     batch_count: int = 1
-    minibatch_size: int = 512
+    minibatch_size: int = 2048
     has_overlap: bool = False
     sampling_variance: float | None = None
     dense_rate: float = 0.003
