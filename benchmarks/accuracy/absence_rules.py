@@ -7,6 +7,7 @@ The product's ledger, trainers and optimizers run in lockstep, without a network
 
 import argparse
 from collections import defaultdict
+from functools import partial
 from multiprocessing import Pool
 from types import SimpleNamespace
 
@@ -36,12 +37,13 @@ OUTAGES = {
     "one, 10-80%": (0, 0.1, 0.8),
     "one, 88-99%": (0, 0.88, 0.99),
     "site, 45-55%": (1 / 6, 0.45, 0.55),
+    "site, 85-95%": (1 / 6, 0.85, 0.95),
 }
-RULES = ("leave out", "no owners", "suspension", "repayment")
+RULES = ("leave out", "custom", "built-in")
 
 
 class RandomJob:
-    def __init__(self, seed):
+    def __init__(self, seed, key_factor=1):
         generator = np.random.default_rng(seed)
         self.worker_count = count = int(generator.choice(list(BATCH_SIZES)))
         rounds, epoch_count = int(generator.choice([150, 400, 800])), generator.choice([1, 1, 4, 8])
@@ -50,7 +52,7 @@ class RandomJob:
         settings["optimizer"] = str(generator.choice(["soap", "soap", "adam", "sgd"]))
         row_counts = [self.row_count] * count
         self.config = resolve_gradient_floor(create_config(**settings), row_counts, "workers")
-        key_count = max(8, self.row_count // generator.choice([100, 1000]))
+        key_count = key_factor * max(8, self.row_count // generator.choice([100, 1000]))
         self._generate_rows(generator, key_count)
         encoding = SimpleNamespace(
             bucket_count=SHARED_KEY_COUNT + count * key_count,
@@ -99,23 +101,26 @@ class RandomJob:
         optimizer = Optimizer(trainer.layout, config, model, trainer.table_names, self.ownership)
         order = np.random.default_rng(seed).permutation(self.row_count)
 
-        def apply_step(cursors, is_present, position, owner_factors):
-            workers = np.flatnonzero(is_present)[:, None]
-            offsets = cursors[workers] * config.batch_size + np.arange(config.batch_size)
-            rows = workers, order[offsets % self.row_count]
-            batch = Batch(
-                *(np.concatenate(x[rows]) for x in (self.numeric, self.keys, self.labels))
-            )
-            if rule == "suspension":
-                owner_factors = {i: factor for i, factor in owner_factors.items() if not factor}
-            _, gradient = trainer.compute_gradient(model, batch)
-            optimizer.apply_step(Step(gradient, position, 0, owner_factors=owner_factors))
+        def apply_step(cursors, is_present, position, absent_shards=(), weight_factors=None):
+            factors, gradient = is_present.astype(float), 0
+            for index, factor in (weight_factors or {}).items():
+                factors[index] *= factor
+            for factor in set(factors.tolist()) - {0}:
+                workers = np.flatnonzero(factors == factor)[:, None]
+                offsets = cursors[workers] * config.batch_size + np.arange(config.batch_size)
+                rows = workers, order[offsets % self.row_count]
+                columns = self.numeric, self.keys, self.labels
+                batch = Batch(*(np.concatenate(column[rows]) for column in columns))
+                share = factor * len(workers) / float(factors.sum())
+                gradient += share * trainer.compute_gradient(model, batch)[1]
+            optimizer.apply_step(Step(gradient, position, 0, absent_shards=absent_shards))
 
         if rule == "leave out":
             for position, cursors in enumerate((trace.cumsum(0) - trace)[: config.rounds]):
-                apply_step(cursors, trace[position], position, {})
+                apply_step(cursors, trace[position], position)
             return self._compute_losses(model), config.rounds, []
-        factors, has_owners = sample_schedule_factors(config), rule != "no owners"
+        has_owners = rule == "built-in"
+        factors = sample_schedule_factors(config) if has_owners else ()
         log = JobLog(
             self.worker_count, config.rounds, rate_factors=factors, has_row_owners=has_owners
         )
@@ -126,14 +131,14 @@ class RandomJob:
             if index in log.ledger.restore_indexes:
                 states[index] = optimizer.save_state()
             if isinstance(update, StepUpdate):
-                apply_step(plan.cursors, trace[plan.round], *update)
+                shards = update.absent_shards * has_owners
+                apply_step(
+                    plan.cursors, trace[plan.round], plan.position, shards, plan.weight_factors
+                )
             elif update:
                 optimizer.load_state(states[update.checkpoint.entry.index])
-        return (
-            self._compute_losses(model),
-            plan.round,
-            list(log.summarize_weights().missing_workers),
-        )
+        named = list(log.summarize_weights().missing_workers)
+        return self._compute_losses(model), plan.round, named
 
     def _compute_losses(self, model):
         losses = []
@@ -146,9 +151,9 @@ class RandomJob:
 
 
 @threadpool_limits.wrap(limits=1)
-def measure_job(seed):
+def measure_job(seed, key_factor):
     """Return for each trace and rule: a loss over 2%, a returned worker named, and the goodput."""
-    job, results = RandomJob(seed), {}
+    job, results = RandomJob(seed, key_factor), {}
     expected_losses, _, _ = job.train_model(job.create_trace("none", seed), "leave out")
     cases = [(name, rule, 0) for name in (*OUTAGES, "churn") for rule in RULES]
     for name, rule, order_seed in [("another seed", "leave out", 1), *cases]:
@@ -157,7 +162,7 @@ def measure_job(seed):
         has_returned = trace[last_round - 1]
         is_worse = (losses / expected_losses)[has_returned].max() > 1.02
         results[name, rule] = is_worse, has_returned[named].any(), job.config.rounds / last_round
-    return results
+    return job.worker_count, results
 
 
 def main():
@@ -165,16 +170,20 @@ def main():
     parser.add_argument(
         "--seeds", type=int, nargs=2, default=[1000, 1060], metavar=("START", "STOP")
     )
+    parser.add_argument("--key-factor", type=int, default=1, help="multiplies the private keys")
     parser.add_argument("--processes", type=int, default=4)
     options, rows = parser.parse_args(), defaultdict(list)
+    measure = partial(measure_job, key_factor=options.key_factor)
     with Pool(options.processes) as pool:
-        for results in pool.imap(measure_job, range(*options.seeds)):
+        for worker_count, results in pool.imap(measure, range(*options.seeds)):
             for key, result in results.items():
-                rows[key].append(result)
-    print("Absence | Rule | Jobs with a loss over 2% | Jobs that name a returned worker | Goodput")
+                rows[key].append((*result, worker_count))
+    print("Absence | Rule | Jobs with a loss over 2% | Jobs that name a returned worker | ", end="")
+    print(f"Goodput | Goodput with {list(BATCH_SIZES)} workers")
     for (name, rule), results in rows.items():
-        worse_count, named_count, goodput_sum = np.sum(results, axis=0)
-        figures = f"{worse_count:.0f} | {named_count:.0f} | {goodput_sum / len(results):.2f}"
+        is_worse, is_named, goodputs, sizes = np.array(results).T
+        by_size = " ".join(f"{goodputs[sizes == size].mean():.2f}" for size in np.unique(sizes))
+        figures = f"{is_worse.sum():.0f} | {is_named.sum():.0f} | {goodputs.mean():.2f} | {by_size}"
         print(f"{name} | {rule} | {figures}")
 
 

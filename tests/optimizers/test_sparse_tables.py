@@ -69,7 +69,7 @@ def test_the_rows_of_an_absent_shard_have_no_penalty():
     ownership = RowOwnership("table", L2, [np.int32([index]).tobytes() for index in (1, 2)])
     optimizer, table = create_optimizer(create_config(rounds=9), ownership=ownership)
     for position in range(4):
-        optimizer.apply_step(draw_step(position, owner_factors={0: 0}))
+        optimizer.apply_step(draw_step(position, absent_shards=[0]))
     assert (table[1] == 1).all() and (table[2] < 0.5).all()
 
 

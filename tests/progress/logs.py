@@ -1,5 +1,7 @@
 """Advances a ledger through the headers that a leader would create."""
 
+import numpy as np
+
 from gradmesh.protocol import (
     TERMS_PER_VERSION,
     Amendment,
@@ -15,8 +17,9 @@ from gradmesh.protocol import (
     encode_mask,
     summarize_weights,
 )
-from gradmesh.protocol.progress.ledger import create_ledger
+from gradmesh.protocol.progress.ledger import StepUpdate, create_ledger
 from gradmesh.protocol.progress.transitions import advance_ledger
+from gradmesh.protocol.wire.masks import unpack_mask
 
 
 class JobLog:
@@ -32,6 +35,7 @@ class JobLog:
         self.membership = Membership([Site("site", ("site",))], members, self._amendments.get)
         self.ledger = create_ledger(self.settings, self.membership)
         self.head, self.updates, self.events = EntryId(), [], []
+        self._model_sums = [()]
 
     @property
     def plan(self):
@@ -52,15 +56,33 @@ class JobLog:
         self.ledger, self.head = transition.ledger, EntryId(term, header.index)
         self.updates.append(transition.update)
         self.events += transition.events
-        return transition.update
+        if isinstance(update := transition.update, StepUpdate):
+            self._model_sums.append((*self._model_sums[-1], round_sum))
+        else:
+            self._model_sums.append(
+                self._model_sums[update.checkpoint.entry.index if update else -1]
+            )
+        return update
+
+    def compute_shares(self):
+        """Return each worker's part of the model's steps, as a fraction of the largest part."""
+        shares = np.zeros(self.membership.index_count)
+        for item in self._model_sums[-1]:
+            factors = unpack_mask(item.contributors, len(shares)).astype(float)
+            for index, factor in [*item.weight_factors.items(), *item.clip_factors.items()]:
+                factors[index] *= factor
+            shares += item.rate * factors / item.weight
+        return shares / shares.max()
 
     def append_round(self, absent=(), **fields):
         if not self.plan.needs_gradients:
             return self.append_entry()
         indexes = self.membership.members.keys() - set(absent)
         fields = {"rate": 1 - self.plan.position / self.settings.rounds} | fields
-        mask = encode_mask(create_mask(indexes))
-        return self.append_entry(RoundSum(mask, len(indexes), **fields))
+        factors = {i: factor for i, factor in self.plan.weight_factors.items() if i in indexes}
+        factors = fields.pop("weight_factors", factors)
+        mask, weight = encode_mask(create_mask(indexes)), sum(factors.get(i, 1) for i in indexes)
+        return self.append_entry(RoundSum(mask, weight, weight_factors=factors, **fields))
 
     def append_rounds(self, count, absent=(), **fields):
         for _ in range(count):

@@ -4,6 +4,7 @@ import random
 from collections import Counter
 from itertools import pairwise
 
+import numpy as np
 import pytest
 
 from gradmesh.protocol import Validation
@@ -51,20 +52,64 @@ def test_random_absences_lose_no_training_and_add_bounded_rounds(seed):
         assert new_indexes <= {log.head.index - 1, log.head.index}
         assert len(log.plan.checkpoints) <= 20
     assert log.plan.cursors.tolist() == [sum(i in step for step in steps) for i in range(count)]
+    weights, shares = log.summarize_weights().applied_weights, log.compute_shares()
+    assert all(weights[index] <= shares[index] + 1e-9 for index in range(count))
     assert decode_ledger(encode_ledger(log.ledger)) == log.ledger
 
 
-def test_later_steps_repay_a_debt_on_the_owners_rows():
+def test_later_steps_repay_a_debt_with_a_small_surplus():
     log = JobLog(30, has_row_owners=True)
     log.append_rounds(300)
-    log.append_rounds(100, [7])
+    log.append_rounds(50, [7])
     assert log.summarize_weights().missing_workers == (7,)
+    assert log.updates[-1].absent_shards == (7,) and log.plan.weight_factors == {7: 1.5}
+    log.append_rounds(450)
+    assert not log.plan.weight_factors
     assert not log.finish_job().missing_workers and log.plan.round == 1000
-    steps = [update for update in log.updates if update]
-    factors = [step.owner_factors.get(7, 1) for step in steps]
-    assert factors[300:401] == [0] * 100 + [3] and factors[-100] == 1
-    rates = [1 - step.position / 1000 for step in steps]
-    assert sum(map(float.__mul__, rates, factors)) == pytest.approx(sum(rates), abs=0.5)
+    assert log.compute_shares() == pytest.approx([1] * 30, abs=1e-3)
+
+
+@pytest.mark.parametrize(("clip_factor", "is_clipped"), [(0.8, False), (0.5, True)])
+def test_a_clip_removes_the_repayment_first(clip_factor, is_clipped):
+    log = JobLog(30, has_row_owners=True)
+    log.append_rounds(300)
+    log.append_rounds(50, [7])
+    log.append_rounds(40, clip_factors={7: clip_factor})
+    summary = log.summarize_weights()
+    assert (7 in summary.clipped_workers) == is_clipped
+    assert summary.applied_weights[7] <= log.compute_shares()[7] + 1e-9 < 0.91
+
+
+def test_an_unplanned_surplus_neither_hides_a_clip_nor_lowers_other_weights():
+    log = JobLog(30, 100)
+    log.append_rounds(100, weight_factors={7: 4.0}, clip_factors={7: 0.5})
+    summary = log.finish_job()
+    assert not summary.missing_workers and list(summary.clipped_workers) == [7]
+
+
+def create_churn(worker_count, rounds, seed):
+    """Return the absent workers of each round. On average they are 5% of all."""
+    generator, is_absent = np.random.default_rng(seed), np.zeros((3 * rounds, worker_count), bool)
+    while is_absent.mean() < 0.05:
+        start, index = generator.integers(is_absent.shape)
+        is_absent[start : start + generator.integers(1, rounds // 10), index] = True
+    return [np.flatnonzero(row).tolist() for row in is_absent]
+
+
+@pytest.mark.parametrize("worker_count", [30, 90])
+def test_a_custom_model_keeps_its_shares_and_its_goodput_under_churn(worker_count):
+    round_count = 0
+    for seed in range(5):
+        log, absences = (
+            JobLog(worker_count, 400, rate_factors=()),
+            create_churn(worker_count, 400, seed),
+        )
+        while log.plan.needs_gradients:
+            log.append_round(absent := absences[log.plan.round])
+        assert set(log.summarize_weights().missing_workers) <= set(absent)
+        assert np.delete(log.compute_shares(), absent).min() >= 0.98
+        round_count += log.plan.round
+    assert 5 * 400 / round_count >= 0.95
 
 
 @pytest.mark.parametrize("worker_count", [30, 900])
@@ -77,13 +122,50 @@ def test_steady_churn_repeats_nothing_and_names_only_absent_workers(worker_count
     assert list(log.finish_job(absent).missing_workers) == absent and log.plan.round == 1000
 
 
-def test_one_extension_repays_the_debts_of_later_absences_too():
+def test_one_extension_serves_later_absences_too():
     log = JobLog(30)
     for index in range(1, 6):
         log.append_rounds(40)
         log.append_rounds(60, [index])
     assert not log.finish_job().missing_workers
     assert 40 < log.ledger.extension_rounds <= 60 and not count_restores(log)
+    assert log.compute_shares() == pytest.approx([1] * 30, abs=1e-3)
+
+
+def test_an_extension_does_not_spend_the_rounds_of_a_worker_that_is_still_absent():
+    log = JobLog(30, 100)
+    log.append_rounds(50)
+    log.append_rounds(5, range(5))
+    log.append_rounds(5, range(10))
+    log.append_rounds(30, range(5, 15), has_expired_rows=True)
+    assert [event.event for event in log.events] == ["repeat"] and log.ledger.repair_rounds <= 10
+
+
+@pytest.mark.parametrize(("round_count", "expected"), [(500, ()), (840, (8,))])
+def test_an_added_worker_is_listed_and_named_until_a_model_can_have_adapted(round_count, expected):
+    log = JobLog(8, has_row_owners=True)
+    log.append_rounds(round_count)
+    log.append_amendment("add", 8)
+    summary = log.finish_job()
+    assert (summary.missing_workers, summary.added_workers) == (expected, {8: round_count + 1})
+    assert log.plan.round == 1000
+
+
+def test_an_addition_after_a_removal_repeats_nothing():
+    log = JobLog(rounds=200)
+    log.append_rounds(20)
+    log.append_amendment("remove", 2)
+    log.append_rounds(30)
+    log.append_amendment("add", 6)
+    assert not log.finish_job().missing_workers and log.plan.round == 200
+
+
+def test_a_worker_that_keeps_failing_gets_a_short_repair_at_the_end():
+    log = JobLog(rounds=100)
+    log.append_rounds(70)
+    while log.plan.position < 99:
+        log.append_round([1] * (log.plan.round % 4 == 0 and log.plan.round < 110))
+    assert not log.finish_job().missing_workers
 
 
 @pytest.mark.parametrize("length", [1, 7, 60])
@@ -162,8 +244,8 @@ def test_the_last_part_of_a_job_with_a_constant_rate_uses_no_stale_totals():
 
 
 def test_no_total_of_a_discarded_model_is_accepted():
-    log = JobLog(30)
-    log.append_rounds(500, range(5))
+    log = JobLog(30, has_row_owners=True)
+    log.append_rounds(700, range(5))
     model_number = log.plan.model_number
     assert isinstance(log.append_round(), RestoreUpdate)
     for _ in range(5):
@@ -178,7 +260,7 @@ def test_a_worker_that_reads_very_few_rows_is_named(step_count, expected):
     assert log.finish_job().missing_workers == expected
 
 
-def test_a_successor_repays_the_debt_on_the_rows_of_its_shard():
+def test_a_successor_repays_the_debt_of_its_shard():
     log = JobLog(30, has_row_owners=True)
     log.append_rounds(500)
     log.append_rounds(10, [7])
@@ -187,8 +269,9 @@ def test_a_successor_repays_the_debt_on_the_rows_of_its_shard():
     log.append_amendment("add", 30, predecessor_index=7)
     log.append_rounds(10, [30])
     assert log.plan.get_cursor(30) == 500
-    assert [log.append_round().owner_factors for _ in range(15)] == [{7: 3}] * 15
+    assert log.updates[-1].absent_shards == (7,) and list(log.plan.weight_factors) == [30]
     summary = log.finish_job()
+    assert log.compute_shares()[[7, 30]].sum() == pytest.approx(1, abs=1e-3)
     assert (summary.missing_workers, summary.removed_workers, log.plan.round) == (
         (),
         {7: 500},
@@ -229,6 +312,16 @@ def test_a_long_job_retains_few_checkpoints_from_all_its_parts():
     gaps = [later - earlier for earlier, later in pairwise(rounds)]
     assert len(rounds) == 10 and rounds[0] == 0
     assert gaps[-1] == 64 and gaps[-2] < 1000 and max(gaps) < 3000
+
+
+def test_the_checkpoint_that_erases_a_revoked_worker_is_retained():
+    log = JobLog(2, 10_000, rate_factors=())
+    log.append_rounds(200)
+    log.append_amendment("add", 2)
+    log.append_rounds(100)
+    log.append_amendment("revoke", 2)
+    log.append_rounds(5000)
+    assert 192 in [item.round for item in log.plan.checkpoints]
 
 
 def test_large_checkpoints_are_rare():

@@ -71,7 +71,8 @@ def assert_worker_counts_from_its_first_round(simulator):
     members = simulator.workers[0].get_status().members
     expected_model = compute_expected_model([(member.first_round, 100) for member in members], 100)
     np.testing.assert_allclose(get_model(simulator), expected_model, rtol=1e-3)
-    assert simulator.audit().missing_workers == (1,) * (members[1].first_round > 63)
+    assert simulator.audit().missing_workers == (1,) * (members[1].first_round > 24)
+    assert simulator.audit().added_workers == {1: members[1].first_round}
 
 
 @pytest.mark.parametrize("position", [1, 60])

@@ -64,7 +64,8 @@ def test_a_permanent_absence_is_named():
 def test_a_permanent_absence_does_not_hide_the_deficit_of_another_worker():
     faults = [create_kill(1, 0.3, 0.5), create_kill(2, 0.35), create_kill(HEAVY_INDEX, 0.55)]
     simulator = run_job(996.0, faults, is_private=True)
-    expected_model = get_model(run_job(996.0, faults[1:], is_private=True))
-    # A restore would erase steps of worker 2, so an extension repays the debt.
-    assert get_model(simulator)[1] > 0.98 * expected_model[1]
+    model, expected_model = get_model(simulator), get_model(run_job(996.0, [], is_private=True))
+    # A restore would erase steps of worker 2. An extension trains workers 0 and 3 longer too.
+    assert (model > 0.98 * expected_model)[[0, 1, 3]].all()
+    assert model[2] > 0.98 * get_model(run_job(996.0, faults[1:], is_private=True))[2]
     assert simulator.audit().missing_workers == (2, HEAVY_INDEX)

@@ -338,10 +338,7 @@ def test_a_quorum_on_new_machines_waits_for_the_worker_that_has_the_rounds():
     assert_resumes(simulator, range(5), 49)
 
 
-SPENT_REPAIRS = pytest.mark.xfail(strict=True, reason="extensions of one round spend the repairs")
-
-
-@pytest.mark.parametrize("seed", [1, 2, 3, pytest.param(15, marks=SPENT_REPAIRS), 20])
+@pytest.mark.parametrize("seed", [1, 2, 3, 15, 20])
 def test_a_seed_with_restarts_and_amendments_passes(seed):
     report = check_seed(seed, create_recovery_case)
     assert report.passed, str(report)

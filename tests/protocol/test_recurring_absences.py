@@ -116,9 +116,7 @@ def run_with_recurring_partitions(topology, absent_rounds):
             return simulator
 
 
-@pytest.mark.parametrize(
-    "topology", ["flat", pytest.param(TWENTY, marks=ENDS_NAMED)], ids=["undefended", "defended"]
-)
+@pytest.mark.parametrize("topology", ["flat", TWENTY], ids=["undefended", "defended"])
 def test_a_worker_that_has_stopped_failing_gets_its_repair(topology):
     simulator = run_with_recurring_partitions(topology, 30)
     expected_model = get_model(run_job([], 150, topology=topology))

@@ -118,9 +118,19 @@ def test_the_audited_weight_of_a_departed_worker_is_that_of_an_adaptive_optimize
     np.testing.assert_allclose(list(weights.values()), model / model.max(), atol=0.02)
 
 
-@pytest.mark.parametrize("start", [0.97, 0.99])
-def test_a_worker_that_leaves_late_is_named_without_a_repeat(start):
-    simulator = run_simulator("flat", 200, [{"kind": "kill", "workers": [1], "start": start}])
+@pytest.mark.parametrize(
+    ("topology", "rounds", "start"),
+    [("flat", 200, 0.97), ("flat", 200, 0.99), ("pair", 1500, 0.99)],
+)
+def test_a_late_departure_is_named_and_costs_no_other_worker_its_weight(topology, rounds, start):
+    simulator = run_simulator(topology, rounds, [{"kind": "kill", "workers": [1], "start": start}])
     model, audit = simulator.get_final_models()[0], simulator.audit()
     assert audit.missing_workers == (1,) and model[1] < 0.98 * model.max()
-    assert get_final_state(simulator).ledger.extension_rounds == 0
+    others = np.delete(model, 1)
+    np.testing.assert_allclose(others, others.mean(), rtol=0.02)
+    # More steps would only erase that worker's training.
+    assert others.min() > 0.98 / len(model)
+    ledger = get_final_state(simulator).ledger
+    assert ledger.extension_rounds == 0
+    missed_count = rounds - ledger.model.accounts["last_round"][1]
+    assert audit.applied_weights[1] == pytest.approx(0.9**missed_count)

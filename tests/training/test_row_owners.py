@@ -1,4 +1,4 @@
-"""The rows of keys that only one shard has follow that worker's absence and repayment."""
+"""The rows of keys that only one shard has have no penalty during that worker's absence."""
 
 import numpy as np
 import pyarrow as pa
@@ -37,16 +37,15 @@ def test_a_shard_owns_the_buckets_that_no_other_has(tmp_path, key_count):
 
 
 @pytest.mark.parametrize("kind", ["logistic", "mlp"])
-def test_owner_factors_change_only_the_owned_rows(tmp_path, kind):
+def test_an_absence_changes_only_the_owned_rows(tmp_path, kind):
     manifest = create_manifest(tmp_path, kind, 10)
     trainer, updates = create_checked_trainer(manifest), []
     learner = create_worker_learner(manifest, trainer, None, 2000)
     model = np.ones(trainer.layout.parameter_count, np.float32)
-    for owner_factors in ({}, {0: 0, 1: 3, 99: 2}):
+    for absent_shards in ((), (0, 99)):
         learner.load_state(LearnerState(model))
-        learner.apply_step(Step(0.5 * model, 0, 0, owner_factors=owner_factors))
+        learner.apply_step(Step(0.5 * model, 0, 0, absent_shards=absent_shards))
         updates.append(model - learner.get_parameters())
     expected_table = trainer.layout.split_vector(updates[0])[trainer.table_names[0]]
-    for index, factor in enumerate([0, 3]):
-        expected_table[np.frombuffer(manifest.owned_buckets[index], "<i4")] *= factor
+    expected_table[np.frombuffer(manifest.owned_buckets[0], "<i4")] = 0
     np.testing.assert_allclose(*updates, atol=1e-6)

@@ -13,13 +13,6 @@ from gradmesh.verification.fuzz.trial import Trial
 from tests.protocol.cluster import assert_equal_weights, create_simulator, run_simulator
 from tests.verification.stored_cases import check_stored_case, list_case_names
 
-FAILURE_REASONS = {
-    "1203430": "the ledger does not model a late change of members",
-    "1400008": "the ledger overestimates the weight of a worker that was added late",
-    "recovery-1200090": "short repairs use up the rounds for repairs",
-    "recovery-1201317": "short repairs use up the rounds for repairs",
-}
-
 
 @pytest.mark.parametrize("seed", [*range(1, 5), 1_000_025, 1_000_067, 1_000_169, 1_000_499])
 def test_seed_passes(seed):
@@ -28,9 +21,7 @@ def test_seed_passes(seed):
 
 
 @pytest.mark.parametrize("name", list_case_names())
-def test_stored_case_passes(request, name):
-    if reason := FAILURE_REASONS.get(name):
-        request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
+def test_stored_case_passes(name):
     report = check_stored_case(name)
     assert report.passed, str(report)
 

@@ -70,13 +70,14 @@ class Recording:
     def __init__(self):
         self.totals, self.sent, self.received, self.headers, self.votes = {}, {}, {}, {}, {}
         self.pull_parents, self.models = defaultdict(dict), defaultdict(dict)
-        self.entries_by_model = defaultdict(set)
+        self.entries_by_model, self.weight_factors = defaultdict(set), {}
 
     def create_node(self, *arguments):
         node, learner = Node(*arguments), arguments[4]
 
         def record_model(now):
             self.entries_by_model[node.state.plan.model_number].add(node.state.entry)
+            self.weight_factors[node.state.entry] = node.state.plan.weight_factors
             if node.replica.started_at == math.inf:
                 self.models[node.replica.entry][node.index] = learner.get_parameters().copy()
             return Node.poll(node, now)
@@ -230,7 +231,9 @@ def assert_push_pull(recording, steps):
         state = models, gradients + balances, gradients
         total_counts.append(sum(vote.total is not None for _, vote in votes))
         pull_matrix = build_pull_matrix(recording.pull_parents[entry_id], root, applied)
-        assert_iteration(pushed, state, pull_matrix, IDENTITY, LEARNING_RATE / total_counts[-1])
+        factors = recording.headers[entry_id].round_sum.weight_factors.values()
+        weight = total_counts[-1] + sum(factor - 1 for factor in factors)
+        assert_iteration(pushed, state, pull_matrix, IDENTITY, LEARNING_RATE / weight)
         root_models.append(models[min(applied)])
 
 
@@ -242,8 +245,12 @@ def test_run_is_push_pull_gradient_tracking(is_large):
     assert any(len(votes) < WORKER_COUNT for _, votes, _ in steps)
     for (index, total), gradient in recording.totals.items():
         entry_ids = recording.entries_by_model[total.model_number]
-        models = [model for entry_id in entry_ids for model in recording.models[entry_id].values()]
-        assert np.abs(models - IDENTITY[index] - gradient).max(axis=1).min() < 1e-10
+        expected = [
+            (model - IDENTITY[index]) * recording.weight_factors[entry_id].get(index, 1)
+            for entry_id in entry_ids
+            for model in recording.models[entry_id].values()
+        ]
+        assert np.abs(expected - gradient).max(axis=1).min() < 1e-10
 
 
 def test_step_from_another_vector_is_not_push_pull(monkeypatch):

@@ -16,6 +16,7 @@ class AuditReport(Struct, frozen=True):
         underweighted_workers: Those whose applied weight is outside the tolerance. Only in the
             final model, where it can no longer recover, do absent ones count as missing too.
         clipped_workers: Those that clipping has underweighted. They do not affect the verdict.
+        added_workers: The first round of each added member that earlier steps lack.
         removed_workers: The last round of each former member whose effect remains in the model.
         altered_sums: The workers whose latest sum to the leader differs from the logs of the
             workers in it, or have failed a check by their content or three checks. They make the
@@ -35,6 +36,7 @@ class AuditReport(Struct, frozen=True):
     underweighted_workers: tuple[int, ...] = ()
     clipped_workers: tuple[int, ...] = ()
     altered_sums: tuple[int, ...] = ()
+    added_workers: dict[int, int] = {}
     removed_workers: dict[int, int] = {}
     failed_checks: dict[int, list[int]] = {}
     has_unverified_weights: bool = False

@@ -81,6 +81,7 @@ def audit_durable_states(
         applied_weights=summary.applied_weights,
         underweighted_workers=list_underweighted_workers(summary.applied_weights),
         clipped_workers=tuple(summary.clipped_workers),
+        added_workers=dict(summary.added_workers),
         removed_workers=dict(summary.removed_workers),
         has_unverified_weights=summary.has_unverified_weights,
     )

@@ -19,6 +19,7 @@ def get_weight_summary(status: WorkerStatus) -> WeightSummary:
         clipped,
         status.removed_workers,
         status.has_unverified_weights,
+        status.added_workers,
     )
 
 

@@ -154,7 +154,7 @@ def print_underweighted(weights: Mapping[int, float | None], indent: str = "") -
 
 
 def print_audit(report: "AuditReport") -> None:
-    from gradmesh.worker.events import UNVERIFIED_WEIGHTS_MESSAGE, describe_removed_workers
+    from gradmesh.worker.events import UNVERIFIED_WEIGHTS_MESSAGE, describe_member_changes
 
     error = "unknown" if report.relative_error is None else f"{report.relative_error:.3g}"
     print(f"audit: {report.verdict}; relative error {error}")
@@ -171,7 +171,7 @@ def print_audit(report: "AuditReport") -> None:
         print(f"  clipped: workers {list(report.clipped_workers)}")
     if report.missing_workers:
         print(f"  absent or with a wrong weight: workers {list(report.missing_workers)}")
-    for description in describe_removed_workers(report.removed_workers):
+    for description in describe_member_changes(report.added_workers, report.removed_workers):
         print(f"  {description}")
     for finding in report.findings:
         print(f"  worker {finding.worker} lost synced commits: {finding.message}")

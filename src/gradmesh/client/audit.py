@@ -204,6 +204,7 @@ def add_applied_weights(report: JobAudit, view: WorkerStatus | None) -> JobAudit
         applied_weights=summary.applied_weights,
         underweighted_workers=list_underweighted_workers(summary.applied_weights),
         clipped_workers=tuple(summary.clipped_workers),
+        added_workers=dict(summary.added_workers),
         removed_workers=dict(summary.removed_workers),
         has_unverified_weights=summary.has_unverified_weights,
     )

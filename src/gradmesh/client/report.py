@@ -38,6 +38,7 @@ class JobReport(Struct, frozen=True, kw_only=True):
         has_consensus: Whether all finished workers have the same model, byte for byte.
         missing_workers: The members that do not have the objective's weight in the model.
         extension_rounds: The rounds that were repeated, to restore the weight of late workers.
+        added_workers: The first round of each added member that earlier steps lack.
         removed_workers: The last round of each former member whose effect remains in the model.
         stop_round: Set if early stopping has shortened the job to this many rounds.
         best_round: Set if early stopping has returned to the model of this schedule position.
@@ -50,6 +51,7 @@ class JobReport(Struct, frozen=True, kw_only=True):
     missing_workers: tuple[int, ...]
     extension_rounds: int
     restricted_workers: tuple[RestrictedWorker, ...]
+    added_workers: dict[int, int] = {}
     removed_workers: dict[int, int] = {}
     stop_round: int | None = None
     best_round: int | None = None
@@ -74,6 +76,7 @@ def create_report(
         result_worker=index,
         has_consensus=count_final_models(states.values()) <= 1,
         missing_workers=trained.missing_workers,
+        added_workers=dict(trained.added_workers),
         removed_workers=dict(trained.removed_workers),
         extension_rounds=ledger.extension_rounds,
         restricted_workers=tuple(

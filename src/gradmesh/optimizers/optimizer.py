@@ -208,8 +208,6 @@ class Optimizer:
             values *= rate
         if config.optimizer == "adamw" and name in self._penalized_names:
             values += rate * config.weight_decay * self._tensors[name]
-        if self._ownership and name == self._ownership.table_name:
-            self._ownership.scale_update(values, step)
 
     def _compute_settings(self, name: str, rate: float, position: int) -> StepSettings:
         config, scales, momentum = self._config, self._scales[name], self._config.momentum

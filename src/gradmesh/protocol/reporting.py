@@ -44,6 +44,7 @@ def create_status(node: Node) -> WorkerStatus:
             state, summary.missing_workers if node.is_finished else tuple(absent)
         ),
         missing_workers=summary.missing_workers if node.is_finished else (),
+        added_workers=dict(summary.added_workers),
         removed_workers=dict(summary.removed_workers),
         has_unverified_weights=summary.has_unverified_weights,
         members=members,

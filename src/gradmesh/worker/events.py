@@ -46,12 +46,19 @@ def describe_result(result: TrainedModel) -> Log:
         message = f"clipping lowered the weight of workers {list(clipped)}"
     if result.has_unverified_weights:
         message += f"; {UNVERIFIED_WEIGHTS_MESSAGE}"
-    message = "; ".join([message, *describe_removed_workers(result.removed_workers)])
+    message = "; ".join(
+        [message, *describe_member_changes(result.added_workers, result.removed_workers)]
+    )
     return Log("finished", message, is_warning=bool(missing or clipped))
 
 
-def describe_removed_workers(last_rounds: Mapping[int, int]) -> list[str]:
+def describe_member_changes(
+    first_rounds: Mapping[int, int], last_rounds: Mapping[int, int]
+) -> list[str]:
     return [
+        f"worker {index} has its weight only from round {first_round} on"
+        for index, first_round in first_rounds.items()
+    ] + [
         f"removed worker {index} trained until round {last_round}, and its effect remains in the "
         "model"
         for index, last_round in last_rounds.items()

@@ -21,6 +21,7 @@ def save_trained_model(path: Path, manifest: Manifest, trained: TrainedModel) ->
         "missing_workers": trained.missing_workers,
         "applied_weights": {i: round(weight, 4) for i, weight in trained.applied_weights.items()},
         "clipped_workers": tuple(trained.clipped_workers),
+        "added_workers": dict(trained.added_workers),
         "removed_workers": dict(trained.removed_workers),
     }
     if trained.has_unverified_weights:

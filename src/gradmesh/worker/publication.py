@@ -37,6 +37,7 @@ class TrainedModel(Struct, frozen=True):
         clipped_workers: The fraction of its weight that each clipped member has retained.
         removed_workers: The last round of each former member whose training is in the model.
         has_unverified_weights: Whether an earlier release may have hidden an absence.
+        added_workers: The first round of each added member that earlier steps lack.
     """
 
     model: FloatVector
@@ -48,6 +49,7 @@ class TrainedModel(Struct, frozen=True):
     clipped_workers: Mapping[int, float]
     removed_workers: Mapping[int, int] = {}
     has_unverified_weights: bool = False
+    added_workers: Mapping[int, int] = {}
 
 
 def describe_model(model: FloatVector, state: JobState, membership: Membership) -> TrainedModel:

@@ -1,13 +1,12 @@
 """What each worker has contributed to one model. A restore returns it together with the model.
 
-A model may never forget a step, and then lacks a worker's *debt*: the learning rate of the steps
-that the worker has missed, less what later steps have repaid. It may also forget quickly, and then
-lacks the worker's *deficits*: its part in moving averages of the latest steps. An extension repays
-a debt, but gives all workers more steps, so a *bias* against that worker remains.
+A worker's *share* of a step is the learning rate times its part of the step's gradient. Its *debt*
+is the share that it lacks against a worker that has been in every step. A model that forgets
+nothing lacks exactly that. One that forgets quickly lacks the worker's *deficits*: moving averages
+of its absence from the latest steps.
 """
 
 import math
-from collections.abc import Mapping
 
 import numpy as np
 from msgspec import Struct
@@ -16,18 +15,17 @@ from numpy.typing import NDArray
 
 from gradmesh.protocol.consensus.members import Amendment
 from gradmesh.protocol.progress.participation import Participation
-from gradmesh.protocol.progress.schedule import compute_factor, sum_remaining_factors
+from gradmesh.protocol.progress.schedule import compute_factor, find_position
 from gradmesh.protocol.progress.tables import Flags, Table, copy_table
 from gradmesh.protocol.wire.entries import RoundSum
 from gradmesh.protocol.wire.settings import ProtocolSettings
+from gradmesh.protocol.wire.status import LIMITED_WEIGHT
 
+WEIGHT_TOLERANCE = 1 - LIMITED_WEIGHT
 # Near convergence, an adaptive optimizer follows the latest rounds however small its rate is.
 RECENT_DISCOUNT = 0.1
-MAX_OWNER_FACTOR = 3.0
 # A step is part of an outage if it lacks more than this fraction of the objective's weight.
-_OUTAGE_FRACTION = 0.1
-# The first gradients dominate an optimizer's moments, and so outweigh their own steps.
-_FIRST_STEP_FACTOR = 3.0
+OUTAGE_FRACTION = 0.1
 # The time constant of `deficit` is this part of the job at the peak learning rate.
 _MEMORY_FRACTION = 0.01
 
@@ -38,18 +36,17 @@ ACCOUNT_TYPE = np.dtype(
         ("first_round", "<i8"),  # The round after its first step, or 0.
         ("last_round", "<i8"),  # The round after its latest step, or 0.
         ("absent_count", "<i8"),  # The steps since then.
-        ("debt", "<f8"),  # In the unit of `RoundSum.rate`. An extension can make it negative.
-        # The next four omit the part of an absence that `Step.owner_factors` compensate.
-        ("missed_factor", "<f8"),  # The sum of the schedule's factors in its absences.
-        ("bias", "<f8"),  # That sum, weighted by the absent part of the objective.
+        ("debt", "<f8"),  # In the unit of `ModelProgress.share`.
+        ("missed_count", "<i8"),  # The steps that it has missed.
+        ("missed_rate", "<f8"),  # The sum of their rates.
         ("deficit", "<f8"),  # Discounted in proportion to the learning rate.
         ("recent_deficit", "<f8"),  # Discounted by `RECENT_DISCOUNT` in each step.
+        ("initial_deficit", "<f8"),  # As `deficit`, for the steps before it was expected.
         ("clipped_weight", "<f8"),  # A moving average of what the clip has removed.
-        ("clipped_rate", "<f8"),  # The same in the unit of `debt`, and not discounted.
+        ("clipped_rate", "<f8"),  # The same as a sum of rates, and not discounted.
         ("validation_loss", "<f8"),  # Its latest, and that of the best version on the same rows.
         ("reference_loss", "<f8"),
         ("is_compared", "?"),  # Whether those two count.
-        ("had_outage", "?"),  # Whether its latest absence included an outage.
     ]
 )
 
@@ -61,6 +58,8 @@ class ModelProgress(Struct, frozen=True, array_like=True):
         max_position: The highest position so far. A step below it is an extension.
         scheduled_rate: The sum of the rates of all steps but extensions.
         scheduled_factor: The sum of the schedule's factors in those steps.
+        extension_rate: The sum of the rates of extensions.
+        share: That of a weight of 1 which has been in every step.
         mean_share: The part of a step that a weight of 1 has had, averaged as `clipped_weight` is.
         best_indexes: The checkpoints that may replace the last version. The last is the best one.
             It can follow an earlier one, which it has replaced without some worker's validation.
@@ -73,6 +72,8 @@ class ModelProgress(Struct, frozen=True, array_like=True):
     step_count: int = 0
     scheduled_rate: float = 0.0
     scheduled_factor: float = 0.0
+    extension_rate: float = 0.0
+    share: float = 0.0
     mean_share: float = 0.0
     best_indexes: tuple[int, ...] = ()
     selected_position: int | None = None
@@ -90,9 +91,17 @@ class ModelProgress(Struct, frozen=True, array_like=True):
         return copy_table(self.account_bytes, ACCOUNT_TYPE, row_count)
 
 
-def compute_memory(settings: ProtocolSettings) -> float:
+def _compute_memory(settings: ProtocolSettings) -> float:
     """Return the time constant of `deficit`, as a sum of the schedule's factors."""
     return max(2, _MEMORY_FRACTION * settings.rounds)
+
+
+def find_decay_position(ratio: float, recent_ratio: float, settings: ProtocolSettings) -> int:
+    """Return the last position from which the two deficits fall by these ratios."""
+    factor_sum = _bound_logarithm(ratio) * _compute_memory(settings)
+    position = find_position(settings, factor_sum) if factor_sum else settings.rounds
+    step_count = math.ceil(_bound_logarithm(recent_ratio) / RECENT_DISCOUNT)
+    return max(0, min(position, settings.rounds - step_count))
 
 
 def amend_accounts(model: ModelProgress, amendment: Amendment, row_count: int) -> ModelProgress:
@@ -101,8 +110,12 @@ def amend_accounts(model: ModelProgress, amendment: Amendment, row_count: int) -
         accounts[index] = accounts[amendment.predecessor_index]
         accounts["first_round"][index] = accounts["last_round"][index] = 0
     elif amendment.action == "add":
-        accounts["recent_deficit"][index] = model.step_count > 0
+        accounts["initial_deficit"][index] = model.step_count > 0
     return replace(model, account_bytes=accounts.tobytes())
+
+
+def sum_weights(workers: Table, is_selected: Flags) -> float:
+    return math.fsum(workers["objective_weight"][is_selected].tolist())
 
 
 def record_step(
@@ -112,8 +125,9 @@ def record_step(
     round_sum: RoundSum,
     next_round: int,
     settings: ProtocolSettings,
-) -> tuple[ModelProgress, Mapping[int, float]]:
-    """Return the progress after one more step, and that step's `Step.owner_factors`."""
+    *,
+    is_strict: bool,
+) -> ModelProgress:
     accounts, (is_contributing, is_absent, step_counts) = model.copy_accounts(), participation
     rate, factor = round_sum.rate, compute_factor(settings, model.position)
     is_scheduled = model.position == model.max_position
@@ -122,12 +136,10 @@ def record_step(
     if np.count_nonzero(accounts["last_round"]) < len(accounts):
         accounts["first_round"][is_contributing & (accounts["last_round"] == 0)] = next_round
     accounts["last_round"][is_contributing] = next_round
-    owner_factors = {}
-    if np.count_nonzero(is_absent) or np.count_nonzero(accounts["debt"]) or not is_scheduled:
-        owner_factors = _update_debts(accounts, model, workers, is_contributing, rate, settings)
-    influence = max(factor, _FIRST_STEP_FACTOR / (model.step_count + 1))
-    errors = _record_absences(accounts, workers, participation, influence, settings)
-    memory = compute_memory(settings)
+    accounts["absent_count"] = (accounts["absent_count"] + 1) * is_absent
+    share = rate / round_sum.weight
+    clip_factors = _repay_debts(accounts, round_sum, share)
+    memory = _compute_memory(settings)
     # The clip varies from step to step, so its average is as long as that of momentum, if it fits.
     discount = factor / max(memory, min(1 / RECENT_DISCOUNT, RECENT_DISCOUNT * settings.rounds))
     # A step with fewer workers gives each of them more.
@@ -136,89 +148,56 @@ def record_step(
     recent_discount = max(RECENT_DISCOUNT, discount)
     _discount_values(accounts["clipped_weight"], discount)
     _discount_values(accounts["deficit"], factor / memory)
+    _discount_values(accounts["initial_deficit"], factor / memory)
     _discount_values(accounts["recent_deficit"], recent_discount)
-    for index, clip_factor in round_sum.clip_factors.items():
+    for index, clip_factor in clip_factors.items():
         accounts["clipped_weight"][index] += discount * (1 - clip_factor)
-        accounts["clipped_rate"][index] += round_sum.rate * (1 - clip_factor)
-    if errors is not None:
-        accounts["deficit"] += factor / memory * errors * is_absent
+        accounts["clipped_rate"][index] += rate * (1 - clip_factor)
+    if np.count_nonzero(is_contributing) < len(accounts):
+        absent_weight = sum_weights(workers, is_absent & workers["is_member"])
+        fraction = absent_weight / (absent_weight + sum_weights(workers, is_contributing) or 1.0)
+        # The loss from a shift of the shared parameters grows with the square of that fraction.
+        error = min(1.0, 2 * fraction * fraction) * (fraction > OUTAGE_FRACTION)
+        errors = is_absent * (1.0 if is_strict else error)
+        accounts["initial_deficit"] += factor / memory * ~workers["is_expected"]
+        accounts["debt"] += share * is_absent
+        accounts["missed_count"] += is_absent
+        accounts["missed_rate"] += rate * is_absent
+        accounts["deficit"] += factor / memory * errors
         accounts["recent_deficit"] += recent_discount * errors
-    next_model = ModelProgress(
+    return ModelProgress(
         accounts.tobytes(),
         position=model.position + 1,
         max_position=model.max_position + is_scheduled,
         step_count=model.step_count + 1,
         scheduled_rate=model.scheduled_rate + is_scheduled * rate,
         scheduled_factor=model.scheduled_factor + is_scheduled * factor,
+        extension_rate=model.extension_rate + (not is_scheduled) * rate,
+        share=model.share + share,
         mean_share=mean_share,
         best_indexes=model.best_indexes,
     )
-    return next_model, owner_factors
 
 
-def _update_debts(
-    accounts: Table,
-    model: ModelProgress,
-    workers: Table,
-    is_contributing: Flags,
-    rate: float,
-    settings: ProtocolSettings,
-) -> dict[int, float]:
-    """Return the `Step.owner_factors` that repay what the rest of a running extension leaves."""
-    factors, owner_factors = is_contributing.astype(np.float64), {}
-    if settings.has_row_owners and rate:
-        extension = sum_remaining_factors(settings, model.position)
-        extension -= sum_remaining_factors(settings, model.max_position)
-        debts = np.maximum(accounts["debt"] - model.peak_rate * extension, 0)
-        # With whole numbers, a remainder of less than half a step ends the repayment.
-        factors *= np.minimum(1 + np.rint(debts / rate), MAX_OWNER_FACTOR)
-        indexes = np.flatnonzero(workers["is_member"] & workers["is_expected"] & (factors != 1))
-        shard_indexes = workers["shard_index"][indexes].tolist()
-        owner_factors = dict(zip(shard_indexes, factors[indexes].tolist(), strict=True))
-    is_charged = workers["is_expected"] & (model.position == model.max_position)
-    accounts["debt"] += rate * (is_charged - factors)
-    return owner_factors
-
-
-def _record_absences(
-    accounts: Table,
-    workers: Table,
-    participation: Participation,
-    factor: float,
-    settings: ProtocolSettings,
-) -> NDArray[np.float64] | None:
-    """Return each worker's error in this step, from 0 to 1, or None if all have contributed."""
-    is_contributing, is_absent, _ = participation
-    if np.count_nonzero(is_contributing) == len(accounts):
-        accounts["absent_count"] = 0
-        return None
-    fractions = _compute_absent_fractions(workers, participation)
-    errors, is_outage = 1 - is_contributing.astype(np.float64), fractions > _OUTAGE_FRACTION
-    had_outage = accounts["had_outage"] & (is_contributing | (accounts["absent_count"] > 0))
-    accounts["had_outage"] = had_outage | is_outage
-    accounts["absent_count"] = (accounts["absent_count"] + 1) * is_absent
-    if settings.has_row_owners:
-        # Only the shared parameters shift, and the loss grows with the square of that.
-        errors = np.where(is_absent, np.minimum(1, 2 * fractions * fractions * is_outage), errors)
-    # An absent worker's relative error is 1, but that of the present ones can be larger.
-    ratios = np.maximum(1, fractions / np.maximum(1 - fractions, 1e-9))
-    accounts["missed_factor"] += factor * is_absent * errors * ratios
-    accounts["bias"] += factor * errors * fractions
-    return errors
-
-
-def _compute_absent_fractions(workers: Table, participation: Participation) -> NDArray[np.float64]:
-    """Return the part of the objective's weight that the step lacks, for each absent worker."""
-    weights, is_member = workers["objective_weight"], workers["is_member"]
-    present_weight = math.fsum(weights[participation.is_contributing].tolist()) or 1.0
-    absent_weight = math.fsum(weights[participation.is_absent & is_member].tolist())
-    # A removed worker's shard counts only for its own successor.
-    absent_weights = participation.is_absent * (absent_weight + weights * ~is_member)
-    fractions: NDArray[np.float64] = absent_weights / (absent_weights + present_weight)
-    return fractions
+def _repay_debts(accounts: Table, round_sum: RoundSum, share: float) -> dict[int, float]:
+    """A clip removes the repayment first. Return the clip factors that remain after that."""
+    clip_factors, debts = dict(round_sum.clip_factors), accounts["debt"]
+    for index, weight_factor in round_sum.weight_factors.items():
+        if debts[index]:
+            factor = weight_factor * clip_factors.pop(index, 1.0)
+            debts[index] = max(0, debts[index] - share * max(0, factor - 1))
+            if factor < 1:
+                clip_factors[index] = factor
+    return clip_factors
 
 
 def _discount_values(values: NDArray[np.float64], discount: float) -> None:
     """A subnormal number is slow, and some libraries make the processor flush it to zero."""
     if np.count_nonzero(values):
         values *= (values > 1e-9) * (1 - discount)
+
+
+def _bound_logarithm(ratio: float) -> float:
+    """Return at least the time constants in which `ratio` decays to 1, with portable bits."""
+    mantissa, exponent = math.frexp(ratio)
+    return 0.7 * (exponent - 1) + 2 * mantissa - 1 if ratio > 1 else 0.0

@@ -22,6 +22,10 @@ from gradmesh.protocol.wire.plans import PlannedCheckpoint, RoundPlan
 from gradmesh.protocol.wire.settings import ProtocolSettings
 from gradmesh.protocol.wire.signatures import decode_statement
 
+# An adaptive optimizer normalizes a repayment again on parameters that only one shard trains.
+# journal/absence-rules.md has the loss after that part of the rate, and after more.
+_MAX_MISSED_FRACTION = 0.5
+
 
 class Ledger(Struct, kw_only=True, dict=True):
     """The state after one entry. Only `advance_ledger` assigns to it, before it returns it.
@@ -39,6 +43,8 @@ class Ledger(Struct, kw_only=True, dict=True):
         stripe_count: The size of the log since then.
         departure_count: The checkpoints that departures have caused, less those that the log's
             growth has allowed since.
+        churn_count: The steps at which a few members have begun their first absence.
+        is_strict: Whether a worker needs its missed steps too, and not only their share.
         contributors: Those of the entry, if it is a step.
         has_result: Whether the model is final, certified or not.
         has_unverified_weights: Whether the log starts after steps whose contributors are unknown.
@@ -65,8 +71,11 @@ class Ledger(Struct, kw_only=True, dict=True):
     periodic_index: int = 0
     stripe_count: int = 0
     departure_count: int = 0
+    churn_count: int = 0
     contributors: bytes = b""
     required: bytes = b""
+    weight_factors: dict[int, float] = {}
+    is_strict: bool = True
     needs_validation: bool = False
     has_result: bool = False
     has_unverified_weights: bool = False
@@ -79,6 +88,11 @@ class Ledger(Struct, kw_only=True, dict=True):
     def model_position(self) -> int:
         """It is below the plan's position if early stopping has returned to an earlier version."""
         return self.model.selected_position or self.model.position
+
+    @property
+    def excused_fraction(self) -> float:
+        """The part of the learning rate that a worker may miss, if it repays that."""
+        return 0.0 if self.is_strict else _MAX_MISSED_FRACTION
 
     @cached_property
     def plan(self) -> RoundPlan:
@@ -102,6 +116,7 @@ class Ledger(Struct, kw_only=True, dict=True):
             reference_index=best_indexes[-1] if best_indexes else None,
             awaited_mask=0 if self.has_result else pack_mask(awaited),
             required_mask=decode_mask(self.required),
+            weight_factors=self.weight_factors,
             restored_indexes=self.restored_indexes,
             is_final=self.has_result and self.snapshots[-1].certified is not None,
         )
@@ -111,7 +126,7 @@ class StepUpdate(NamedTuple):
     """Apply the entry's vector."""
 
     position: int
-    owner_factors: Mapping[int, float]
+    absent_shards: tuple[int, ...]
 
 
 class RestoreUpdate(NamedTuple):
@@ -156,7 +171,8 @@ def resume_ledger(
         participation.add_member(workers, index, membership)
     factor_sum = sum_remaining_factors(settings, 0) - sum_remaining_factors(settings, position)
     mean_share = (position > 0) / len(membership.members)
-    model = ModelProgress(b"", position, position, position, factor_sum, factor_sum, mean_share)
+    model = ModelProgress(b"", position, position, position, factor_sum, factor_sum)
+    model = replace(model, share=factor_sum * mean_share, mean_share=mean_share)
     accounts = model.copy_accounts(len(workers))
     for index, cursor in (cursors or {}).items():
         accounts["cursor"][index] = cursor
@@ -165,14 +181,15 @@ def resume_ledger(
     for index, weight in (applied_weights or {}).items():
         accounts["deficit"][index] = max(0, 1 - weight - accounts["clipped_weight"][index])
     for index, debt in (debts or {}).items():
-        accounts["debt"][index] = accounts["missed_factor"][index] = debt * factor_sum
+        accounts["debt"][index] = debt * model.share
+        accounts["missed_rate"][index] = debt * factor_sum
     for index, count in (absent_counts or {}).items():
         accounts["absent_count"][index] = count
-    accounts["had_outage"] = accounts["debt"] > 0
-    workers["missed_count"] = accounts["had_outage"] * position
+    workers["missed_count"] = (accounts["debt"] > 0) * position
     has_trained = accounts["cursor"] > 0
     accounts["first_round"], accounts["last_round"] = has_trained, has_trained * round_number
     accounts["step_count"] = accounts["cursor"] // settings.local_steps
+    accounts["missed_count"] = np.maximum(0, position - accounts["step_count"])
     workers["has_rows"] |= has_trained
     workers["is_empty"] &= ~has_trained
     workers["is_expected"] = (workers["is_member"] | has_trained) & ~workers["is_empty"]
@@ -188,6 +205,7 @@ def resume_ledger(
         periodic_index=entry_index,
         required=b"" if is_finished else encode_mask(pack_mask(workers["is_member"])),
         needs_validation=not is_finished and stopping.is_validation_due(settings, position),
+        is_strict=is_finished or not settings.has_row_owners,
         has_result=is_finished,
         has_unverified_weights=has_unverified_weights,
     )

@@ -55,7 +55,7 @@ def _create_step(entry: Entry, item: StoredEntry, owner: Owner) -> Step:
     round_sum, vector, update = entry.header.round_sum, entry.vector, item.update
     assert round_sum and vector and isinstance(update, StepUpdate)
     mean = decode_mean(vector, round_sum.weight, owner.parameter_count, np.dtype(owner.dtype))
-    settings = vector.usage, round_sum.hyperparameters, update.owner_factors
+    settings = vector.usage, round_sum.hyperparameters, update.absent_shards
     tables = decode_rows(vector, round_sum.weight, mean.dtype)
     return Step(mean, update.position, item.step_index, *settings, tables)
 

@@ -6,6 +6,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from gradmesh.protocol.progress.accounts import ModelProgress
+from gradmesh.protocol.progress.tables import Flags
 from gradmesh.protocol.wire.entries import CheckpointId
 from gradmesh.protocol.wire.vectors import STRIPE_BYTES
 
@@ -62,6 +63,20 @@ def discard_branch(snapshots: dict[int, Snapshot], restored: Snapshot) -> None:
 def find_base_index(snapshots: Iterable[Snapshot]) -> int:
     """Return the index of the second newest certified checkpoint, at which the log begins."""
     return [0, 0, *sorted(item.index for item in snapshots if item.certified)][-2]
+
+
+def list_erasing_indexes(
+    snapshots: Iterable[Snapshot], model: ModelProgress, is_member: Flags
+) -> list[int]:
+    """Return the checkpoint whose restore erases the worker that was removed last, if any."""
+    last_rounds = model.accounts["last_round"] * ~is_member
+    indexes = [
+        item.index
+        for item in snapshots
+        if item.certified
+        and not (item.is_discarded or item.model.accounts["last_round"][last_rounds.argmax()])
+    ]
+    return sorted(indexes)[-1:] if last_rounds.any() else []
 
 
 def select_snapshots(

@@ -7,10 +7,17 @@ from msgspec.structs import replace
 
 from gradmesh.protocol.consensus.members import Amendment, Membership
 from gradmesh.protocol.progress import participation, retention, stopping
-from gradmesh.protocol.progress.accounts import ModelProgress, amend_accounts, record_step
+from gradmesh.protocol.progress.accounts import (
+    OUTAGE_FRACTION,
+    ModelProgress,
+    amend_accounts,
+    record_step,
+    sum_weights,
+)
 from gradmesh.protocol.progress.ledger import Ledger, RestoreUpdate, StepUpdate
 from gradmesh.protocol.progress.participation import WORKER_TYPE, Participation
-from gradmesh.protocol.progress.repairs import RepairPlanner, is_small_job
+from gradmesh.protocol.progress.repairs import RepairPlanner, is_small_job, is_strict_job
+from gradmesh.protocol.progress.repayment import RepaymentPlanner
 from gradmesh.protocol.progress.retention import Snapshot
 from gradmesh.protocol.progress.schedule import compute_factor, is_last_part
 from gradmesh.protocol.progress.tables import Flags, copy_table
@@ -109,6 +116,9 @@ class _TransitionBuilder:
                 ledger.expected_repair_rounds = self._count_repair_rounds(
                     self._workers["is_member"]
                 )
+                if ledger.is_strict and ledger.repair_rounds:
+                    planner = self._create_planner(parts.is_contributing)
+                    ledger.required = encode_mask(pack_mask(planner.find_required_workers()))
 
     def create_transition(self) -> Transition:
         ledger, settings, workers = self._ledger, self._settings, self._workers
@@ -127,6 +137,10 @@ class _TransitionBuilder:
             max_age = self._has_slow_worker * max_age // 2
         ledger.has_overlap = settings.tracking.overlap and not ledger.needs_validation
         ledger.max_total_age = (0 if is_synchronous else max_age) + ledger.has_overlap
+        ledger.is_strict = is_strict_job(ledger, settings)
+        if np.count_nonzero(ledger.model.accounts["debt"]) or ledger.weight_factors:
+            planner = RepaymentPlanner(ledger.model, workers, settings, is_strict=ledger.is_strict)
+            ledger.weight_factors = planner.plan_factors()
         ledger.worker_bytes = workers.tobytes()
         self._plan_checkpoints()
         return Transition(ledger, self._update, tuple(self._events))
@@ -262,18 +276,27 @@ class _TransitionBuilder:
                 ledger.skipped_rounds += skipped_rounds
 
     def _take_step(self, round_sum: RoundSum, parts: Participation) -> None:
-        ledger, position = self._ledger, self._ledger.model.position
+        ledger, workers, settings = self._ledger, self._workers, self._settings
+        absent_shards: tuple[int, ...] = ()
         if np.count_nonzero(parts.is_absent):
-            participation.record_absences(
-                self._workers, parts.is_absent, ledger.round, self._settings
-            )
+            is_absent = parts.is_absent & workers["is_member"]
+            absent_shards = tuple(workers["shard_index"][is_absent].tolist())
+            departed_weight = sum_weights(workers, is_absent & (workers["missed_count"] == 0))
+            ledger.churn_count += 0 < departed_weight <= OUTAGE_FRACTION * round_sum.weight
+            participation.record_absences(workers, parts.is_absent, ledger.round, settings)
+        self._update = StepUpdate(ledger.model.position, absent_shards)
         ledger.contributors = round_sum.contributors
         ledger.round += 1
         ledger.model_number += 1
-        ledger.model, owner_factors = record_step(
-            ledger.model, self._workers, parts, round_sum, ledger.round, self._settings
+        ledger.model = record_step(
+            ledger.model,
+            workers,
+            parts,
+            round_sum,
+            ledger.round,
+            settings,
+            is_strict=ledger.is_strict,
         )
-        self._update = StepUpdate(position, owner_factors)
 
     def _select_result(self, round_sum: RoundSum, parts: Participation) -> None:
         """Compare the model with one of the best versions. It is the result once none is left."""
@@ -318,6 +341,9 @@ class _TransitionBuilder:
             ledger.periodic_index,
             *ledger.model.best_indexes,
             *ledger.restored_indexes.values(),
+            *retention.list_erasing_indexes(
+                snapshots.values(), ledger.model, self._workers["is_member"]
+            ),
         ]
         for index in ledger.restore_indexes:
             pinned += [index, *snapshots[index].model.best_indexes]

@@ -11,7 +11,7 @@ from gradmesh.protocol.consensus.members import Membership
 from gradmesh.protocol.progress.accounts import RECENT_DISCOUNT, ModelProgress, amend_accounts
 from gradmesh.protocol.progress.ledger import Ledger
 from gradmesh.protocol.progress.participation import WORKER_TYPE, amend_workers
-from gradmesh.protocol.progress.tables import Table, copy_table
+from gradmesh.protocol.progress.tables import Flags, Table, copy_table
 from gradmesh.protocol.wire.status import LIMITED_WEIGHT, MemberStatus
 
 # A worker that reads less than this part of the typical worker's rows is named.
@@ -27,6 +27,8 @@ class WeightSummary(NamedTuple):
         clipped_workers: The fraction of its weight that each clipped member has retained.
         removed_workers: The last round of each former member whose training is in the model.
         has_unverified_weights: As in `Ledger`.
+        added_workers: The first round of each member that was added, or gained its first rows,
+            after the model's first step. Its applied weight counts from there.
     """
 
     applied_weights: dict[int, float]
@@ -34,23 +36,21 @@ class WeightSummary(NamedTuple):
     clipped_workers: Mapping[int, float] = {}
     removed_workers: Mapping[int, int] = {}
     has_unverified_weights: bool = False
+    added_workers: Mapping[int, int] = {}
 
 
 def summarize_weights(ledger: Ledger, membership: Membership) -> WeightSummary:
     """Cover the amendments of `membership` that the log lacks too."""
     model, workers = _apply_later_amendments(ledger, membership)
     accounts = model.accounts
-    averages = 1 - accounts["deficit"] * (accounts["absent_count"] == 0)
-    presences = (1 - RECENT_DISCOUNT) ** accounts["absent_count"]
-    limits = [averages, presences, 1 - accounts["recent_deficit"], 1 - _compute_debts(model)]
-    limits += [1 - accounts["bias"] / (model.scheduled_factor or 1), _compute_row_limits(accounts)]
-    unclipped = np.min(limits, axis=0).clip(0, 1)
+    indexes = np.flatnonzero(workers["is_member"] & ~workers["is_empty"]).tolist()
+    is_added = accounts["step_count"] + accounts["missed_count"] < model.step_count
+    unclipped = _compute_unclipped_weights(ledger, model, indexes, is_added)
     retained = (1 - accounts["clipped_weight"]).clip(0, 1)
     # A model that has not converged still lacks what an ended clip has removed.
     retained = retained.clip(
         max=1 - (accounts["clipped_rate"] / (model.scheduled_rate or 1)).clip(max=1)
     )
-    indexes = np.flatnonzero(workers["is_member"] & ~workers["is_empty"]).tolist()
     # A clip that applies to all workers alike changes no weight.
     retained /= retained[indexes].max(initial=0) or 1.0
     weights = {index: float(unclipped[index] * retained[index]) for index in indexes}
@@ -60,7 +60,9 @@ def summarize_weights(ledger: Ledger, membership: Membership) -> WeightSummary:
     clipped = {index: value for index, value in fractions.items() if value < LIMITED_WEIGHT}
     last_rounds = (accounts["last_round"] * ~workers["is_member"]).tolist()
     removed = {index: last_round for index, last_round in enumerate(last_rounds) if last_round}
-    return WeightSummary(weights, missing, clipped, removed, ledger.has_unverified_weights)
+    first_rounds = (accounts["first_round"] * (is_added & workers["is_member"])).tolist()
+    added = {index: first_round for index, first_round in enumerate(first_rounds) if first_round}
+    return WeightSummary(weights, missing, clipped, removed, ledger.has_unverified_weights, added)
 
 
 def list_member_statuses(ledger: Ledger, membership: Membership) -> list[MemberStatus]:
@@ -89,6 +91,27 @@ def list_member_statuses(ledger: Ledger, membership: Membership) -> list[MemberS
     return statuses
 
 
+def _compute_unclipped_weights(
+    ledger: Ledger, model: ModelProgress, indexes: list[int], is_added: Flags
+) -> NDArray[np.float64]:
+    """Return each worker's exact share, or less if a model that forgets quickly would have less."""
+    accounts, shares = model.accounts, 1 - _compute_debts(model)
+    missed_rates = accounts["missed_rate"] - model.extension_rate
+    limits = [
+        shares / (shares[indexes].max(initial=0) or 1.0),
+        1 - missed_rates / (model.scheduled_rate or 1.0) + ledger.excused_fraction,
+        1 - accounts["deficit"] * (accounts["absent_count"] == 0),
+        1 - accounts["recent_deficit"],
+        1 - accounts["initial_deficit"],
+        # With momentum, a model oscillates after a change of members, and settles half as fast.
+        1 - is_added * (1 - RECENT_DISCOUNT) ** (accounts["step_count"] / 2),
+        (1 - RECENT_DISCOUNT) ** accounts["absent_count"],
+        _compute_row_limits(accounts),
+    ]
+    weights: NDArray[np.float64] = np.min(limits, axis=0).clip(0, 1)
+    return weights
+
+
 def _compute_row_limits(accounts: Table) -> NDArray[np.float64]:
     """A slow worker keeps its weight in each sum, but the model lacks the rows that it skips."""
     has_trained, limits = accounts["step_count"] > 0, np.ones(len(accounts))
@@ -99,8 +122,8 @@ def _compute_row_limits(accounts: Table) -> NDArray[np.float64]:
 
 
 def _compute_debts(model: ModelProgress) -> NDArray[np.float64]:
-    """Return each debt as a fraction of the learning rate so far."""
-    debts: NDArray[np.float64] = model.accounts["debt"] / (model.scheduled_rate or 1.0)
+    """Return each debt as a fraction of the share of a worker without one."""
+    debts: NDArray[np.float64] = model.accounts["debt"] / (model.share or 1.0)
     return debts.clip(0, 1)
 
 

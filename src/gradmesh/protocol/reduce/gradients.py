@@ -36,11 +36,13 @@ def compute_contribution(
         _compute_calibration(learner, task, context) if needs_calibration(context) else None
     )
     (gradient, magnitude), vector = _compute_gradient(learner, task, limit, _MAX_ATTEMPTS), None
+    weight_factor = context.plan.weight_factors.get(index, 1.0)
+    scale = gradient.weight * weight_factor
     if gradient.values is not None:
         bits = list_push_bits(context.settings.tracking, layout)
         dither = compute_dither(index, task.position)
         vector = encode_parts(
-            gradient.values, gradient.tables, layout, bits, dither, gradient.weight, magnitude
+            gradient.values, gradient.tables, layout, bits, dither, scale, magnitude
         )
         vector = msgspec.structs.replace(vector, usage=gradient.usage, calibration=calibration)
     total = Total(
@@ -55,10 +57,11 @@ def compute_contribution(
         hyperparameters=gradient.hyperparameters,
         rejected_file_count=gradient.rejected_file_count,
         has_expired_rows=gradient.has_expired_rows,
+        weight_factor=weight_factor,
     )
     if context.roster.is_defended and gradient.values is not None:
         parts = gradient.values, *(rows.values for rows in gradient.tables)
-        length = total.weight * math.sqrt(sum(map(sum_squares, parts)))
+        length = total.effective_weight * math.sqrt(sum(map(sum_squares, parts)))
         total = msgspec.structs.replace(total, length=length, digest=compute_vector_digest(vector))
     return Contribution(total, vector)
 

@@ -109,7 +109,8 @@ def _describe_sum(totals: dict[int, Total], result: RoundTotal, context: RoundCo
     newest = [total for total in used.values() if total.model_number == newest_number]
     return RoundSum(
         contributors=encode_mask(create_mask(used)),
-        weight=math.fsum(total.weight for total in used.values()),
+        weight=math.fsum(total.effective_weight for total in used.values()),
+        weight_factors={i: factor for i in used if (factor := used[i].weight_factor) != 1},
         empty=encode_mask(create_mask(totals.keys() - used.keys())),
         stale=encode_mask(
             create_mask(i for i in used if used[i].model_number < plan.fresh_model_number)

@@ -6,7 +6,7 @@ from typing import Annotated, NamedTuple
 from msgspec import Meta, Struct
 
 from gradmesh.protocol.wire.masks import PER_WORKER, EncodedMask, WorkerIndex
-from gradmesh.protocol.wire.settings import Count, Quantity
+from gradmesh.protocol.wire.settings import Count, Quantity, WeightFactor
 from gradmesh.protocol.wire.signatures import Digest, Signature, compute_digest, decode_statement
 from gradmesh.protocol.wire.vectors import Vector
 
@@ -62,7 +62,8 @@ class RoundSum(Struct, frozen=True, omit_defaults=True):
         contributors: The workers whose totals are in the sum.
         empty: The workers that reported a shard without rows.
         stale: The contributors whose totals were late.
-        weight: The sum of the totals' weights before clipping, which divides the vector.
+        weight_factors: `Total.weight_factor`, where it is not 1.
+        weight: The sum of the totals' `effective_weight` before clipping, which divides the vector.
         step_counts: The advance of each contributor's cursor, unless it is `local_steps`. It is 0
             for a total that an earlier entry has too.
         clip_factors: The factor of each total that was clipped.
@@ -83,6 +84,7 @@ class RoundSum(Struct, frozen=True, omit_defaults=True):
     weight: Quantity
     empty: EncodedMask = b""
     stale: EncodedMask = b""
+    weight_factors: dict[WorkerIndex, WeightFactor] = {}
     step_counts: dict[WorkerIndex, Count] = {}
     clip_factors: dict[WorkerIndex, float] = {}
     loss: float = 0.0

@@ -4,8 +4,8 @@ Every worker has one `Learner`, and applies the same steps to it. All calls come
 "learner", one at a time, and may block.
 """
 
-from collections.abc import Callable, Mapping, Sequence
-from dataclasses import dataclass, field
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
 from typing import Protocol
 
 from gradmesh.arrays import Buffer, FloatVector
@@ -86,8 +86,8 @@ class Step:
             than the previous step's if the job was extended.
         step_index: This worker's cursor before the step.
         usage: The bitwise OR of the contributors' `Gradient.usage`.
-        owner_factors: For each worker that is absent (0) or repays a debt (above 1), the factor for
-            the step of the table rows that only its shard has. A learner may ignore it.
+        absent_shards: The first workers of the shards that the step lacks. A learner may suspend
+            the regularizer on the table rows that only those have.
     """
 
     gradient: FloatVector
@@ -95,7 +95,7 @@ class Step:
     step_index: int
     usage: bytes = b""
     hyperparameters: Hyperparameters | None = None
-    owner_factors: Mapping[int, float] = field(default_factory=dict)
+    absent_shards: Sequence[int] = ()
     tables: Sequence[TableRows] = ()
 
 

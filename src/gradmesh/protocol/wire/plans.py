@@ -39,6 +39,7 @@ class RoundPlan:
         reference_index: The checkpoint whose model they evaluate too.
         awaited_mask: The workers for whose totals a round stays open until its deadline.
         required_mask: Those for which it stays open for the start timeout, connected or not.
+        weight_factors: The `Total.weight_factor` of each worker that repays a debt.
         checkpoints: Those to retain, by ascending index. A new one has the index of this entry or
             of its parent. The log before the second newest certified one is discarded.
         is_final: Whether the last checkpoint is the result, and certified. It never becomes False.
@@ -57,6 +58,7 @@ class RoundPlan:
     reference_index: int | None = None
     awaited_mask: int = 0
     required_mask: int = 0
+    weight_factors: Mapping[int, float] = field(default_factory=dict)
     is_final: bool = False
     restored_indexes: Mapping[int, int] = field(default_factory=dict)
 

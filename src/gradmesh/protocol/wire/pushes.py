@@ -14,7 +14,7 @@ from gradmesh.kernels.sketches import Sketch
 from gradmesh.protocol.wire.entries import CheckpointId, EntryId, Hyperparameters, Validation
 from gradmesh.protocol.wire.masks import MAX_WORKER_COUNT, PER_WORKER, WorkerIndex, create_mask
 from gradmesh.protocol.wire.medians import WorkerMedians
-from gradmesh.protocol.wire.settings import Count, Counter, Quantity, Unsigned
+from gradmesh.protocol.wire.settings import Count, Counter, Quantity, Unsigned, WeightFactor
 from gradmesh.protocol.wire.signatures import (
     Digest,
     Envelope,
@@ -40,6 +40,8 @@ class Total(Struct, frozen=True, array_like=True, omit_defaults=True):
         checksum: The linear checksum of the vector.
         length: Its Euclidean norm. Like its `digest`, it is set only in a defended job.
         seconds: The time that the worker needs for `local_steps` minibatches.
+        weight_factor: Multiplies the gradient too, to repay a debt. The clip's limits do not rise
+            with it, so an attacker gains nothing from an absence.
     """
 
     model_number: Count
@@ -56,6 +58,11 @@ class Total(Struct, frozen=True, array_like=True, omit_defaults=True):
     has_expired_rows: bool = False
     length: Quantity = 0.0
     digest: Digest = b""
+    weight_factor: WeightFactor = 1.0
+
+    @property
+    def effective_weight(self) -> float:
+        return self.weight * self.weight_factor
 
 
 class FailedCheck(Struct, frozen=True, array_like=True):

@@ -11,6 +11,9 @@ Quantity = Annotated[float, Meta(ge=0, le=1e15)]
 PositiveInt = Annotated[int, Meta(ge=1, le=1_000_000_000)]
 Seconds = Annotated[float, Meta(ge=0, le=10_000_000)]
 MAX_ALLOWANCE = 1e6
+# That of a worker that repays a debt. journal/absence-rules.md compares values.
+MAX_WEIGHT_FACTOR = 4.0
+WeightFactor = Annotated[float, Meta(ge=1, le=MAX_WEIGHT_FACTOR)]
 # Without a shift, the totals of the largest possible job then have a sum that fits in 64 bits.
 MAX_GRADIENT_VALUE = 2.0**15 - 1
 # A checksum has 64 bits, so with a larger shift it would not cover a total's largest values.
@@ -84,7 +87,7 @@ class ProtocolSettings(Struct, frozen=True, kw_only=True):
         max_total_age: The most steps by which a slow worker's gradient may be late.
         rate_factors: The learning rate in equal parts of the schedule, as a fraction of the peak.
             Without any, repairs expect a linear decay.
-        has_row_owners: Whether the learners apply `Step.owner_factors`.
+        has_row_owners: Whether the learners protect the rows of `Step.absent_shards`.
         min_large_parameter_count: From this size on, bytes cost more than hops and messages.
         owned_rows: For each provisioned worker, the rows of the first table that its shard owns,
             in little-endian int32.

@@ -116,7 +116,7 @@ class WorkerStatus(Struct, frozen=True, kw_only=True):
         final_digest: That of its certified final model, once it has finished.
         extension_rounds: The rounds that repairs have added so far.
         remaining_rounds: Those that are left, with the repair that the present debts would need.
-        removed_workers: As in `WeightSummary`.
+        removed_workers: As in `WeightSummary`, like `added_workers`.
         failed_restore_version: As in `Ledger`, like `has_unverified_weights`.
         rejected_file_count: The files of its shard that it does not train on. The driver sets it.
         rejected_files: The path and the cause for the first few of them.
@@ -141,6 +141,7 @@ class WorkerStatus(Struct, frozen=True, kw_only=True):
     extension_rounds: int = 0
     remaining_rounds: int = 0
     checkpoints: tuple[CheckpointStatus, ...] = ()
+    added_workers: dict[int, int] = {}
     removed_workers: dict[int, int] = {}
     failed_restore_version: int = 0
     rejected_file_count: int = 0

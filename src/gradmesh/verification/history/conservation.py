@@ -57,7 +57,8 @@ def _check_entry(entry: EntrySummary, round_sum: RoundSum, evidence: Evidence) -
     if finding := _check_sum(replace(summed, vector=entry.vector), evidence):
         return finding
     weights = {i: vote.total.weight for i, vote in summed.votes if vote.total and vote.total.weight}
-    is_weight_equal = math.isclose(round_sum.weight, sum(weights.values()))
+    total_weight = sum(w * round_sum.weight_factors.get(i, 1) for i, w in weights.items())
+    is_weight_equal = math.isclose(round_sum.weight, total_weight)
     if not is_weight_equal or decode_indexes(round_sum.contributors) != weights.keys():
         return Finding("conservation", "has other contributors or weights than its header states")
     factors = dict.fromkeys(dict(summed.votes), 1.0)

@@ -103,6 +103,8 @@ class PlanSummary(Fields, frozen=True):
 class RoundSum(Struct, frozen=True):
     contributors: bytes
     weight: float
+    rate: float = 1.0
+    weight_factors: dict[int, float] = {}
     clip_factors: dict[int, float] = {}
     input_digest: bytes = b""
 

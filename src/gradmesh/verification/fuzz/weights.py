@@ -1,0 +1,206 @@
+"""What the final model of a case must satisfy: its weights, its repairs and the named workers."""
+
+import math
+from collections import Counter
+from itertools import pairwise
+from typing import NamedTuple
+
+import numpy as np
+
+from gradmesh.arrays import FloatVector
+from gradmesh.protocol import MEMBERS_PER_ATTACKER, TERMS_PER_VERSION, Membership
+from gradmesh.verification.fuzz.cases import create_control_case
+from gradmesh.verification.fuzz.trial import Trial
+from gradmesh.verification.history import HistoryReport
+from gradmesh.verification.history.formats import Header, RoundSum, decode_indexes
+from gradmesh.worker.publication import TrainedModel, describe_model
+
+_WEIGHT_TOLERANCE = 0.02
+# A worker that could contribute for this many liveness timeouts must have been noticed.
+_RECONNECTION_TIMEOUTS = 3
+# A job has churn after this many first absences of at most this fraction of the contributors.
+_CHURN_COUNT, _CHURN_FRACTION = 3, 0.1
+
+
+class _Step(NamedTuple):
+    """`absent` has the members with rows that it lacks, and added ones after their first step."""
+
+    round_sum: RoundSum
+    absent: set[int]
+
+
+class _Result(NamedTuple):
+    """`membership` lacks later amendments, which must excuse no weight in the model.
+
+    Attributes:
+        steps: All of the log. `model_steps` lacks those that a restore has discarded.
+    """
+
+    trained: TrainedModel
+    membership: Membership
+    steps: list[_Step]
+    model_steps: list[_Step]
+
+
+def check_result(trial: Trial, report: HistoryReport) -> None:
+    if result := find_result(trial):
+        _check_shares(result, report)
+        _check_weights(trial, result, report)
+        _check_named_workers(trial, result, _check_repairs(trial, result, report), report)
+
+
+def find_result(trial: Trial) -> _Result | None:
+    """Return None if every copy of the final model was destroyed."""
+    for index, model in trial.simulator.get_final_models().items():
+        if stored := trial.simulator.workers[index].read_state():
+            state, lineage = stored.committed, [trial.archive.entries[stored.committed.entry][0]]
+            while entry := trial.archive.entries.get(lineage[-1].parent):
+                lineage.append(entry[0])
+            version = state.entry.term // TERMS_PER_VERSION
+            membership = trial.simulator.scenario.create_membership(version)
+            steps = _list_steps(lineage[::-1], membership, trial.case.empty_workers)
+            trained = describe_model(model[: trial.case.weight_count], state, membership)
+            return _Result(trained, membership, *steps)
+    return None
+
+
+def _list_steps(
+    lineage: list[Header], membership: Membership, empty_workers: frozenset[int]
+) -> tuple[list[_Step], list[_Step]]:
+    members = [set(membership.copy_version(i).members) for i in range(membership.version + 1)]
+    expected, steps = members[0] - empty_workers, []
+    histories: list[list[_Step]] = [[]]
+    for header, child in pairwise(lineage):
+        history = histories[-1 if child.plan.restored_index is None else child.plan.restored_index]
+        if header.round_sum:
+            expected |= (contributors := decode_indexes(header.round_sum.contributors))
+            if child.plan.round > header.plan.round:
+                absent = expected & members[header.term // TERMS_PER_VERSION] - contributors
+                steps.append(_Step(header.round_sum, absent))
+                history = [*history, steps[-1]]
+        histories.append(history)
+    return steps, histories[-1]
+
+
+def _check_shares(result: _Result, report: HistoryReport) -> None:
+    """No reported weight exceeds the worker's share of the learning rate in the log."""
+    weights, total = result.trained.applied_weights, 0.0
+    debts = dict.fromkeys(weights, 0.0)
+    for round_sum, absent in result.model_steps:
+        total += (share := round_sum.rate / round_sum.weight)
+        for index in debts:
+            debts[index] += share * ((index in absent) + 1 - round_sum.weight_factors.get(index, 1))
+    max_share = total - max(0, min(debts.values(), default=0))
+    if indexes := [i for i in debts if weights[i] * max_share > total * (1 + 1e-9) - debts[i]]:
+        report.add_finding("shares", f"workers {indexes} have less than their weights {weights}")
+
+
+def _has_churn(result: _Result) -> bool:
+    departed: set[int] = set()
+    count = 0
+    for round_sum, absent in result.steps:
+        count += 0 < len(absent - departed) <= _CHURN_FRACTION * round_sum.weight
+        departed |= absent
+    return count >= _CHURN_COUNT
+
+
+def _list_unnamed_workers(trial: Trial, result: _Result) -> list[int]:
+    excluded = trial.case.empty_workers.union(result.trained.missing_workers)
+    return sorted(result.membership.members.keys() - excluded)
+
+
+def _measure_weights(trial: Trial, result: _Result) -> FloatVector:
+    """Return those of the members with rows that the result does not name. Each should be 1.
+
+    After a named or removed worker, the others share equally what that has left.
+    """
+    weights = result.trained.model[_list_unnamed_workers(trial, result)]
+    is_partial = result.trained.missing_workers or result.trained.removed_workers
+    return weights * len(weights) / (weights.sum() if is_partial else 1)
+
+
+def _check_weights(trial: Trial, result: _Result, report: HistoryReport) -> None:
+    if np.abs(_measure_weights(trial, result) - 1).max(initial=0) <= _WEIGHT_TOLERANCE:
+        report.counts["results within 2%"] += 1
+        return
+    changes = [item for item in result.membership.amendments if item.action != "waive"]
+    control = Trial(create_control_case(trial.case, len(changes)))
+    control.run_until_finished()
+    control_result = find_result(control)
+    assert control_result is not None
+    model, expected = result.trained.model, control_result.trained.model
+    indexes = _list_unnamed_workers(trial, result)
+    error = np.abs(_measure_weights(trial, result) - 1).max()
+    control_error = np.abs(_measure_weights(control, control_result) - 1).max()
+    is_converged = abs(expected.sum() - 1) <= _WEIGHT_TOLERANCE
+    if not is_converged:
+        # Its model retains every step, and the result says from which round these have trained.
+        indexes = [index for index in indexes if index not in result.trained.added_workers]
+    if not indexes:
+        return
+    weights = model[indexes]
+    is_equal = np.abs(weights - weights.mean()).max() <= _WEIGHT_TOLERANCE * abs(weights.mean())
+    # A removed worker keeps its share of a model that does not converge.
+    count = len(result.trained.applied_weights)
+    expected_weights = expected[indexes] * count / (count + len(result.trained.removed_workers))
+    has_progress = (
+        not is_converged and (expected_weights - weights).max() * count <= _WEIGHT_TOLERANCE
+    )
+    is_adaptive = not trial.case.training or trial.case.training.optimizer not in (
+        "sgd",
+        "momentum",
+    )
+    if is_equal and (has_progress or error <= control_error + _WEIGHT_TOLERANCE):
+        report.counts["results with equal weights that do not converge"] += 1
+    elif has_progress and is_adaptive and len(result.model_steps) > len(control_result.model_steps):
+        # Such an optimizer normalizes a repayment again, and an extension trains all workers.
+        report.counts["results with each worker's fault-free progress"] += 1
+    elif _has_churn(result) and _compute_loss_ratio(model, expected, indexes) <= 1.02:
+        report.counts["results under churn with each worker's fault-free loss"] += 1
+    else:
+        message = f"a weight is {error:.1%} off the optimum, against {control_error:.1%} without"
+        report.add_finding("weights", f"{message} faults; workers {indexes} have {weights * count}")
+
+
+def _compute_loss_ratio(model: FloatVector, expected: FloatVector, indexes: list[int]) -> float:
+    losses, expected_losses = (x @ x - 2 * x[indexes] + 1 for x in (model, expected))
+    return float((losses / expected_losses).max())
+
+
+def _check_repairs(trial: Trial, result: _Result, report: HistoryReport) -> bool:
+    """Return whether the repairs have reached their bound."""
+    rounds = trial.case.scenario.settings.rounds
+    missed_counts = Counter(index for step in result.steps for index in step.absent)
+    added_rounds, membership = result.trained.round - rounds, result.membership
+    report.counts["results with a repair"] += added_rounds > 0
+    sizes = [len(membership.copy_version(i).members) for i in range(membership.version + 1)]
+    # A small job restores each absence separately, which is exact.
+    is_small = missed_counts and min(sizes) < MEMBERS_PER_ATTACKER
+    absence = max(missed_counts.values(), default=0)
+    if added_rounds > min(2 * rounds, math.inf if is_small else absence):
+        message = f"repairs added {added_rounds} rounds, but no worker missed over {absence}"
+        report.add_finding("repair_length", message)
+    is_exempt = sizes[-1] < MEMBERS_PER_ATTACKER and not _has_churn(result)
+    absence = max(missed_counts[index] for index in membership.members)
+    return added_rounds >= min(2 * rounds, math.inf if is_exempt else absence)
+
+
+def _check_named_workers(
+    trial: Trial, result: _Result, is_at_bound: bool, report: HistoryReport
+) -> None:
+    named = set(result.trained.missing_workers)
+    report.counts["results that name a worker"] += bool(named)
+    timeout = trial.case.scenario.settings.network.liveness_timeout_seconds
+    last = next(item for item in reversed(trial.entries) if item.header.round_sum)
+    # An addition applies only to the steps after it.
+    unexplained = named.difference(result.membership.list_added_workers())
+    if is_at_bound:
+        unexplained.difference_update(*(step.absent for step in result.model_steps))
+    for time, _, _, indexes in reversed(trial.entries):
+        if time <= last.time:
+            unexplained -= indexes
+        if time < last.time - _RECONNECTION_TIMEOUTS * timeout:
+            break
+    if unexplained:
+        message = f"the result names workers {sorted(unexplained)}, which could contribute"
+        report.add_finding("named_without_cause", f"{message} at {last.time:.2f} s")
