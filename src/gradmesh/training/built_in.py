@@ -1,7 +1,7 @@
 """What the built-in models share: one table of keys, which is sparse if it is large."""
 
 from abc import ABC, abstractmethod
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 
 import numpy as np
 
@@ -36,24 +36,23 @@ class BuiltInTrainer(ABC):
         return loss + penalty, gradient
 
     def compute_sparse_gradient(
-        self, parameters: FloatVector, batches: Sequence[Batch]
+        self, parameters: FloatVector, batches: Iterable[Batch]
     ) -> tuple[float, FloatVector, TableRows]:
         """Return the mean over `batches`, without the table's penalty."""
         tensors, layout = self.layout.split_vector(parameters), select_dense_layout(self.layout)
         dense = np.concatenate([tensors[tensor.name] for tensor in layout.tensors], axis=None)
-        penalty, gradient = L2Penalty(layout, self.penalty.l2).compute_gradient(dense)
-        gradient *= len(batches)
-        gradients = layout.split_vector(gradient)
-        losses, deltas = zip(
-            *(self._backpropagate(tensors, batch, gradients) for batch in batches), strict=True
-        )
-        keys = np.concatenate([batch.categorical for batch in batches], axis=None)
+        penalty, penalty_gradient = L2Penalty(layout, self.penalty.l2).compute_gradient(dense)
+        gradients = layout.split_vector(gradient := np.zeros_like(dense))
+        results = ((b.categorical, *self._backpropagate(tensors, b, gradients)) for b in batches)
+        categoricals, losses, deltas = zip(*results, strict=True)
+        keys = np.concatenate(categoricals, axis=None)
         indexes, positions = np.unique(keys, return_inverse=True)
         rows = np.zeros((len(indexes), tensors[self._table.name][0].size), parameters.dtype)
         add_to_table(rows, positions.astype(np.int32), np.concatenate(deltas, axis=None))
-        gradient /= len(batches)
-        rows /= len(batches)
-        loss = sum(losses) / len(batches) + penalty
+        gradient /= len(losses)
+        gradient += penalty_gradient
+        rows /= len(losses)
+        loss = sum(losses) / len(losses) + penalty
         return loss, gradient, TableRows(indexes.astype(np.int64), rows)
 
     def compute_loss(self, parameters: FloatVector, batch: Batch) -> float:

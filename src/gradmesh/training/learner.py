@@ -23,6 +23,7 @@ from gradmesh.protocol import (
 from gradmesh.training.built_in import BuiltInTrainer
 from gradmesh.training.config import TrainingConfig
 from gradmesh.training.layout import ParameterLayout
+from gradmesh.training.time_limit import TimeLimit
 from gradmesh.training.trainer import Trainer
 from gradmesh.training.trainer_checks import compute_checked_gradient
 
@@ -192,25 +193,24 @@ class _MinibatchLearner(Optimizer):
         super().__init__(layout, config, parameters, table_names, ownership, l2)
         self._is_sparse = bool(layout.sparse_names)
         self._trainer = trainer
-        self._batch_source = batch_source
+        self._time_limit = TimeLimit(batch_source)
         self._weight = weight
 
     # Overflow is reported through the result, which the protocol checks.
     @np.errstate(over="ignore", invalid="ignore")
     def compute_gradient(self, task: GradientTask) -> Gradient:
-        model, next_step_index = self.get_parameters(), task.step_index + task.step_count
-        batches = map(self._batch_source.read_batch, range(task.step_index, next_step_index))
-        filled_batches = [batch for batch in batches if len(batch.labels)]
-        rate, trainer = self.get_rate(task.position), self._trainer
-        if not filled_batches:
-            return Gradient(None, 0.0, next_step_index, self._weight, rate)
+        model, limit, trainer = self.get_parameters(), self._time_limit, self._trainer
+        batches, rate = limit.read_batches(task), self.get_rate(task.position)
+        if not batches:
+            return Gradient(None, 0.0, limit.finish_task(), self._weight, rate)
+        timely = limit.iterate_batches(batches)
         if self._is_sparse and isinstance(trainer, BuiltInTrainer):
-            loss, total, rows = trainer.compute_sparse_gradient(model, filled_batches)
-            return Gradient(total, loss, next_step_index, self._weight, rate, tables=[rows])
-        loss, total = compute_checked_gradient(trainer, model, filled_batches[0])
-        for batch in filled_batches[1:]:
+            loss, total, rows = trainer.compute_sparse_gradient(model, timely)
+            return Gradient(total, loss, limit.finish_task(), self._weight, rate, tables=[rows])
+        (loss, total), count = compute_checked_gradient(trainer, model, next(timely)), 1
+        for batch in timely:
             batch_loss, gradient = compute_checked_gradient(trainer, model, batch)
-            loss += batch_loss
+            loss, count = loss + batch_loss, count + 1
             total += gradient
-        total /= len(filled_batches)
-        return Gradient(total, loss / len(filled_batches), next_step_index, self._weight, rate)
+        total /= count
+        return Gradient(total, loss / count, limit.finish_task(), self._weight, rate)

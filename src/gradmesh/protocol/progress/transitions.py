@@ -25,6 +25,7 @@ from gradmesh.protocol.wire.actions import Log
 from gradmesh.protocol.wire.entries import Header, RoundSum
 from gradmesh.protocol.wire.masks import encode_mask, pack_mask, unpack_mask
 from gradmesh.protocol.wire.settings import ProtocolSettings
+from gradmesh.protocol.wire.vectors import STRIPE_BYTES
 
 # Departures may cause this many checkpoints before the growth of the log allows further ones.
 _MAX_DEPARTURE_CHECKPOINTS = 4
@@ -61,7 +62,8 @@ class _TransitionBuilder:
         self._events: list[Log] = []
         self._has_slow_worker = False
         self._workers["voted_round"][unpack_mask(header.voters, len(self._workers))] = parent.round
-        self._ledger.stripe_count += max(1, len(header.stripe_digests) - 1)
+        byte_count = header.round_sum.byte_count if header.round_sum else 0
+        self._ledger.stripe_count += max(1, round(byte_count / STRIPE_BYTES))
         self._has_new_snapshots = bool(header.certified)
         retention.certify_snapshots(self._snapshots, header.certified)
 

@@ -26,6 +26,8 @@ from gradmesh.protocol.wire.settings import ProtocolSettings
 # A worker may compute for this much of a typical round longer than most workers do.
 _SLACK_ROUNDS = 0.1
 _DURATION_SAMPLE_COUNT = 3
+# A shorter gradient would be cut by the pauses of a healthy process, and save no time.
+_MIN_TIME_LIMIT_SECONDS = 0.1
 
 
 class Pace(NamedTuple):
@@ -120,6 +122,7 @@ class Contributor:
             plan.needs_validation,
             reference,
             is_ahead=bool(unapplied),
+            max_seconds=_compute_time_limit(context, pace),
         )
         self._task_model_number = plan.model_number
         self._task_key, self.started_at, self.expected_seconds = key, now, None
@@ -150,7 +153,10 @@ class Contributor:
 
     def _finish_gradient(self, task: GradientTask, result: Contribution, now: float) -> None:
         if not task.needs_validation:
-            self._step_durations.append((now - self.started_at) / task.step_count)
+            step_count = min(
+                task.step_count, result.total.next_step_index - result.total.step_index
+            )
+            self._step_durations.append((now - self.started_at) / max(1, step_count))
         self.started_at = self._retry_at = math.inf
         self.finished_at = now
         if result.total.weight:
@@ -167,6 +173,13 @@ class Contributor:
                 # The round has missed the total before those two, which must remain.
                 self._contributions.pop()
             self._contributions.append(result)
+
+
+def _compute_time_limit(context: RoundContext, pace: Pace) -> float:
+    """A job that waits for every worker stays reproducible."""
+    if not (context.roster.attacker_count and pace.compute_seconds):
+        return math.inf
+    return max(pace.compute_seconds, _MIN_TIME_LIMIT_SECONDS)
 
 
 def _create_task_key(context: RoundContext) -> Hashable:

@@ -127,6 +127,7 @@ def _describe_sum(totals: dict[int, Total], result: RoundTotal, context: RoundCo
         clip_summary=result.clip_summary,
         is_conserved=result.is_conserved,
         has_expired_rows=any(total.has_expired_rows for total in totals.values()),
+        byte_count=result.vector.byte_count if result.vector else 0,
         input_digest=result.round_input.compute_digest(),
     )
 

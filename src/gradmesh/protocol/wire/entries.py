@@ -77,6 +77,7 @@ class RoundSum(Struct, frozen=True, omit_defaults=True):
         clip_summary: What the clip of later rounds needs from this one.
         is_conserved: Whether the sum, plus clipping and rounding, equals the signed totals.
         input_digest: That of the `RoundInput` in the leader's log.
+        byte_count: The size of the vector.
         has_expired_rows: Whether any total has `Total.has_expired_rows`.
     """
 
@@ -98,6 +99,7 @@ class RoundSum(Struct, frozen=True, omit_defaults=True):
     is_conserved: bool = True
     input_digest: Digest = b""
     has_expired_rows: bool = False
+    byte_count: Count = 0
 
 
 class PlanSummary(Struct, frozen=True, array_like=True):

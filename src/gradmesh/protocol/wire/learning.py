@@ -4,6 +4,7 @@ Every worker has one `Learner`, and applies the same steps to it. All calls come
 "learner", one at a time, and may block.
 """
 
+import math
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from typing import Protocol
@@ -32,6 +33,7 @@ class GradientTask:
         needs_validation: Whether to evaluate the model, and `reference`, on the validation rows.
         has_zero_labels: Whether every row counts as having the label 0.
         is_ahead: Whether one more step will precede the one that has the gradient.
+        max_seconds: After this time, the learner may end the gradient with fewer minibatches.
     """
 
     step_index: int
@@ -41,6 +43,7 @@ class GradientTask:
     reference: ReferenceModel | None = None
     has_zero_labels: bool = False
     is_ahead: bool = False
+    max_seconds: float = math.inf
 
 
 @dataclass(frozen=True, slots=True)

@@ -18,6 +18,7 @@ from gradmesh.training.pytorch.gradients import UsedRows
 from gradmesh.training.pytorch.replica import Replica
 from gradmesh.training.pytorch.sampled_backward import SampledBackward
 from gradmesh.training.pytorch.schedule import compute_difference
+from gradmesh.training.time_limit import TimeLimit
 
 # A write through `data` is detected in this many of a step's rows of a sparse table.
 _CHECKED_ROW_COUNT = 4096
@@ -95,7 +96,7 @@ class ModuleLearner:
     ) -> None:
         self._sampled_backward = sampled_backward
         self._replica = replica
-        self._batch_source = batch_source
+        self._time_limit = TimeLimit(batch_source)
         self._run_backward = run_backward
         self._l2 = l2
         self._weight = objective_weight
@@ -106,9 +107,8 @@ class ModuleLearner:
     def compute_gradient(self, task: GradientTask) -> Gradient:
         replica = self._replica
         replica.start_body(settings := replica.schedule.get_settings(task.position))
-        end_index = task.step_index + task.step_count
-        batches = map(self._batch_source.read_batch, range(task.step_index, end_index))
-        loss = self._run_passes([batch for batch in batches if len(batch.labels)], task.step_index)
+        loss = self._run_passes(self._time_limit.read_batches(task), task.step_index)
+        end_index = self._time_limit.finish_task()
         penalty = replica.gradient_sum.add_penalty(
             self._l2, includes_tables=not isinstance(replica, BuiltInReplica)
         )
@@ -133,13 +133,15 @@ class ModuleLearner:
         if self._sampled_backward and batches:
             flat_module.seed_generators(*seed)
             if (
-                loss := self._sampled_backward.run_passes(batches, seed, add_gradients)
+                loss := self._sampled_backward.run_passes(
+                    batches, seed, add_gradients, self._time_limit.iterate_batches
+                )
             ) is not None:
                 return loss
             gradient_sum.clear_sum()
         flat_module.seed_generators(*seed)
         losses = []
-        for batch in batches:
+        for batch in self._time_limit.iterate_batches(batches):
             losses.append(self._run_backward(flat_module, batch))
             add_gradients()
         return float(sum(losses)) / max(len(losses), 1)

@@ -1,6 +1,6 @@
 """Runs the forward pass of a module on all rows, and the backward pass on a sample of them."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 
 import numpy as np
 import torch
@@ -29,19 +29,25 @@ class SampledBackward:
         self._is_enabled = True
 
     def run_passes(
-        self, batches: Sequence[Batch], seed: Sequence[int], add_gradients: Callable[[], None]
+        self,
+        batches: Sequence[Batch],
+        seed: Sequence[int],
+        add_gradients: Callable[[], None],
+        iterate_batches: Callable[[Sequence[Batch]], Iterable[Batch]] = iter,
     ) -> float | None:
-        """Call `add_gradients` after each backward pass. Their mean estimates that of `batches`.
+        """Call `add_gradients` after each backward pass. Their mean estimates that of the
+        `batches` that `iterate_batches` yields.
 
         Returns:
             The mean loss of all rows, or None if the caller must discard those gradients, and run
             the ordinary passes.
         """
-        rows = concatenate_batches(batches)
-        if not (self._is_enabled and has_rare_label(rows.labels)):
+        if not (self._is_enabled and has_rare_label(np.concatenate([b.labels for b in batches]))):
             return None
         with torch.no_grad():
-            logits = torch.cat([self._compute_logits(batch) for batch in batches]).float()
+            outputs = [self._compute_logits(batch) for batch in iterate_batches(batches)]
+        logits, batches = torch.cat(outputs).float(), batches[: len(outputs)]
+        rows = concatenate_batches(batches)
         sizes = np.array([len(batch.labels) for batch in batches])
         weights = torch.tensor(np.float32(1 / len(batches) / sizes.repeat(sizes))).to(logits.device)
         labels = torch.tensor(rows.labels, device=logits.device)
