@@ -8,6 +8,8 @@ import pytest
 from msgspec.structs import replace
 
 from gradmesh.protocol import Gradient, LearnerState
+from gradmesh.protocol.wire.plans import RoundPlan
+from gradmesh.protocol.wire.pushes import Total
 from gradmesh.simulation.faults import FaultPlan
 from gradmesh.simulation.scenario import Timing
 from gradmesh.simulation.simulator import Simulator
@@ -95,3 +97,18 @@ def test_a_round_takes_the_longer_of_the_gradient_and_the_exchange():
         run_to_position(simulator, 5)
         counts.append(count_rounds(simulator, 10))
     assert counts[0] <= 50 and counts[1] >= 90
+
+
+@pytest.mark.parametrize(("max_age", "expected"), [(1, False), (2, True)])
+def test_only_a_round_that_accepts_late_totals_repeats_one(max_age, expected):
+    plan = RoundPlan(
+        round=9,
+        position=9,
+        model_number=9,
+        min_model_number=9 - max_age,
+        cursors=np.array([4]),
+        checkpoints=(),
+        has_overlap=True,
+    )
+    assert plan.accepts_total(0, Total(8, 4, 6, 1.0, 0, 0.0))
+    assert plan.accepts_total(0, Total(8, 2, 4, 1.0, 0, 0.0)) == expected

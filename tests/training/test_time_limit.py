@@ -15,7 +15,7 @@ class NumberedBatches:
         self.empty_indexes = empty_indexes
 
     def read_batch(self, step_index):
-        labels = np.full(step_index not in self.empty_indexes, step_index)
+        labels = np.full(int(step_index not in self.empty_indexes), step_index)
         return Batch(np.zeros((len(labels), 0)), np.zeros((len(labels), 0)), labels)
 
 

@@ -80,7 +80,10 @@ class RoundPlan:
     def accepts_total(self, index: int, total: Total) -> bool:
         """A total must be recent, and the next one at its worker's cursor or the last applied."""
         is_recent = self.min_model_number <= total.model_number <= self.model_number
-        is_adjacent = self.get_cursor(index) in (total.step_index, total.next_step_index)
+        # Overlap makes a total one step old, but only a round that accepts late ones repeats it.
+        may_repeat = self.min_model_number < self.fresh_model_number or not self.has_overlap
+        cursor = self.get_cursor(index)
+        is_adjacent = cursor == total.step_index or (may_repeat and cursor == total.next_step_index)
         is_forward = total.step_index <= total.next_step_index
         return self.needs_gradients and is_recent and is_adjacent and is_forward
 
