@@ -6,6 +6,8 @@ its stored length and its bytes, which are in the encoding of `kernels.zeros` if
 
 import struct
 
+import numpy as np
+
 from gradmesh.arrays import Buffer
 from gradmesh.buffers import allocate_bytes
 from gradmesh.chunks import MIN_CHUNK_BYTES, Chunks
@@ -15,7 +17,7 @@ from gradmesh.kernels.zeros import LINE_BYTES, pack_words, unpack_words
 _MAGIC = b"\xc1packed\x01"
 _LENGTHS = struct.Struct("<QQ")
 _PREFIX = struct.Struct(f"<{len(_MAGIC)}sQ")
-_MAX_DENSITY = 0.5
+_MAX_DENSITY, _MAX_SAMPLE_DENSITY, _SAMPLE_COUNT = 0.5, 0.6, 256
 # The nonzero words are copied. This bounds the memory that packing a checkpoint takes.
 _MAX_COPIED_BYTES = 192 * 2**20
 
@@ -30,12 +32,20 @@ def pack_payload(payload: bytes | Chunks) -> bytes | Chunks:
         view = memoryview(buffer)
         length = len(view) // LINE_BYTES * LINE_BYTES
         max_bytes = min(int(_MAX_DENSITY * length), available_bytes)
-        if length >= MIN_CHUNK_BYTES and (parts := pack_words(view[:length], max_bytes)):
+        is_candidate = length >= MIN_CHUNK_BYTES and not _is_dense(view[:length])
+        if is_candidate and (parts := pack_words(view[:length], max_bytes)):
             stored_length = sum(map(len, parts))
             buffers += (_LENGTHS.pack(length, stored_length), *parts)
             view, available_bytes = view[length:], available_bytes - stored_length
         buffers += (_LENGTHS.pack(len(view), len(view)), view)
     return min(payload, Chunks(buffers), key=len)
+
+
+def _is_dense(view: memoryview) -> bool:
+    """A sample saves a pass over almost every vector. An odd stride visits all columns."""
+    words = np.frombuffer(view, np.uint64)
+    sample = words[:: len(words) // _SAMPLE_COUNT | 1]
+    return bool(np.count_nonzero(sample) > _MAX_SAMPLE_DENSITY * len(sample))
 
 
 def unpack_payload(payload: Buffer, max_bytes: int | None = None) -> Buffer:
