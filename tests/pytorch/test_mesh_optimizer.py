@@ -101,6 +101,34 @@ def test_every_kind_of_tensor_follows_its_policy_across_a_restart(provision_kits
             torch.testing.assert_close(second.state_dict()[name], tensor, atol=1e-3, rtol=1e-3)
 
 
+def test_large_module_with_unscaled_features_has_pytorchs_result(provision_kits, tmp_path, device):
+    provision_kits(tmp_path, 1, "rounds = 10\nlocal_steps = 1")
+    torch.manual_seed(0)
+    initial = nn.ModuleList([nn.Linear(300, 300), nn.Embedding(2**15, 16, sparse=True)]).to(device)
+    inputs = torch.randn(300, device=device) * torch.tensor([1e4, 1e-2], device=device).repeat(150)
+    keys = torch.tensor([7, 30_000, 7], device=device)
+
+    def train_model(wrap_optimizers):
+        dense, table = module = copy.deepcopy(initial)
+        optimizers = wrap_optimizers(
+            module, [torch.optim.Adam(dense.parameters()), torch.optim.SparseAdam([table.weight])]
+        )
+        for _ in range(10):
+            module.zero_grad()
+            (dense(inputs).sum() + table(keys).square().sum()).backward()
+            for optimizer in optimizers:
+                optimizer.step()
+        return module.state_dict()
+
+    paths = tmp_path / "kits/worker-0", tmp_path / "state"
+    actual = train_model(lambda *arguments: [MeshOptimizer(*arguments, *paths)])
+    expected = train_model(lambda _, items: items)
+    # Rows have 16 bits, so a value that oscillates around its optimum can be off by one step.
+    errors = (actual.pop("1.weight") - expected.pop("1.weight"))[keys].abs()
+    assert errors.median() < 1e-6 and errors.max() < 1e-3
+    torch.testing.assert_close(actual, expected, atol=1e-5, rtol=0)
+
+
 def test_restart_resumes_the_order_of_batches(provision_kits, tmp_path):
     def read_batches(directory, count):
         with start_worker(directory, 0, create_model()) as optimizer:

@@ -105,7 +105,7 @@ class Manifest(Struct, frozen=True, kw_only=True):
             table_size = sum(t.row_count * t.width for t in self.tensors if t.is_sparse)
             return msgspec.structs.replace(
                 self.job.tracking,
-                share_bits=32 if size - table_size >= MIN_LARGE_SIZE else 64,
+                share_bits=32 if size - table_size > _MAX_SMALL_MODEL_SIZE else 64,
                 table_bits=self.job.tracking.table_bits
                 or (16 if table_size >= MIN_LARGE_SIZE else 64),
             )
