@@ -224,6 +224,8 @@ class LinkTable:
         self.due_links[link] = None
 
     def record_packet(self, link: Link, packet: Packet, now: float) -> None:
+        if not link.is_dialed and link not in self.live_links:
+            link.asked_at = math.inf
         if link.is_needed or not packet.is_incidental:
             link.needed_at = now
         if now < link.needed_at + self.timeout_seconds:

@@ -78,6 +78,8 @@ class Router:
                 link.state.subtree
                 and link.state.term <= self._term
                 and link.peer not in (self.path or ())
+                # A child that receives nothing cannot know that its last state has not arrived.
+                and now < link.asked_at + self._links.timeout_seconds
             ):
                 self.children[link.peer] = link
                 self.subtree_mask |= (mask := decode_mask(link.state.subtree))
