@@ -69,6 +69,27 @@ def test_later_steps_repay_a_debt_with_a_small_surplus():
     assert log.compute_shares() == pytest.approx([1] * 30, abs=1e-3)
 
 
+def test_a_job_with_early_stopping_repays_a_debt_soon():
+    log = JobLog(30, has_row_owners=True, validation_rounds=20)
+    log.append_rounds(300)
+    log.append_rounds(50, [7])
+    log.append_rounds(25)
+    assert not log.summarize_weights().missing_workers and not log.ledger.extension_rounds
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the last steps repay too little")
+def test_an_early_best_version_gets_the_weight_of_a_worker_that_was_absent_then():
+    log = JobLog(30, 640, has_row_owners=True, validation_rounds=20)
+    while (plan := log.plan).needs_gradients:
+        absent = [7] * (140 <= plan.round < 200)
+        losses = {item.index: abs(item.model.step_count - 200) for item in log.ledger.snapshots}
+        validation = Validation(
+            abs(log.ledger.model.step_count - 200), losses.get(plan.reference_index)
+        )
+        log.append_round(absent, validations={i: validation for i in range(30) if i not in absent})
+    assert not log.summarize_weights().missing_workers
+
+
 @pytest.mark.parametrize(("clip_factor", "is_clipped"), [(0.8, False), (0.5, True)])
 def test_a_clip_removes_the_repayment_first(clip_factor, is_clipped):
     log = JobLog(30, has_row_owners=True)

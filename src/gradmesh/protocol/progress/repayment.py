@@ -49,6 +49,8 @@ class RepaymentPlanner:
             return {}
         remaining = sum_remaining_factors(settings, position)
         remaining -= sum_remaining_factors(settings, self._end_position)
+        # With early stopping, any version may become the result.
+        remaining = min(remaining, factor * settings.validation_rounds or remaining)
         debts = self._debts * self._is_member / _SURPLUS_UNIT
         counts = np.ceil(_REPAYMENT_MARGIN * debts / max(remaining, factor))
         surpluses = _SURPLUS_UNIT * np.minimum(counts, debts // factor)
