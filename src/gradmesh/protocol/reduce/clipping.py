@@ -52,9 +52,9 @@ _GROWTH_FACTOR = 0.3
 _SHRINKAGE_FACTOR = 5
 # The median average must have several positive rows, or it does not predict the length of the rest.
 _MIN_POSITIVE_COUNT = 16
-# Until it has, one such row may be this many times as long as the mean one, and may shrink the
-# model by this much. With twice that length, attacks cost 6 times more. journal/rare-positives.md
-_ROW_LENGTH_FACTOR, _ROW_SHRINKAGE = 4, 32
+# Until it has, one such row may be this many times as long as the mean one, and it or its absence
+# may add this growth. With twice that length, attacks cost 6 times more. journal/rare-positives.md
+_ROW_LENGTH_FACTOR, _ROW_GROWTH = 4, 32
 _TINY = 1e-100
 
 _WorkerValues = tuple[tuple[int, float], ...]
@@ -92,7 +92,7 @@ class _Expectations(NamedTuple):
     """What the manifest says about the workers of each input.
 
     Attributes:
-        worker_weights: The largest weight of one.
+        worker_weights: The largest weight of one, times the root of their number.
         surpluses: The sum of their positive label deviations. `deficits` has the negative ones.
         spreads: The length of the sum of their label deviations, if each has its own direction.
     """
@@ -156,10 +156,10 @@ def compute_clip(inputs: Sequence[ClipInput], context: RoundContext) -> ClipResu
     limits, rate = settings.influence.limit * relative_scales, settings.positive_rate
     medians = _compute_worker_medians(inputs, measured, expected, votes, update.losses)
     reports = [job_medians or item.medians for item in inputs]
-    radii = limits * _predict_norms(measured, expected, votes, reports) + _TINY
+    usual_radii = limits * _predict_norms(measured, expected, votes, reports) + _TINY
     (push_weight,) = compute_medians(update.rates[None], votes)
     row_weights = push_weight * expected.worker_weights / _count_rows(settings)
-    radii = np.maximum(radii, _ROW_LENGTH_FACTOR * measured.unit * row_weights)
+    radii = np.maximum(usual_radii, _ROW_LENGTH_FACTOR * measured.unit * row_weights)
 
     def compute_scores(rows: _Measurements) -> Doubles:
         growth_scores = _score_growths(
@@ -170,8 +170,9 @@ def compute_clip(inputs: Sequence[ClipInput], context: RoundContext) -> ClipResu
 
     # A score is convex, so it stays below the line between those for the factors 0 and 1.
     before, after = compute_scores(decayed), compute_scores(measured)
-    # A push within the radius passes also if the radius has fallen below the average.
-    headroom = np.maximum(1 - before, _compute_min_rate(settings))
+    # A push within the usual radius passes also if the radius has fallen below the average.
+    rates = np.minimum(update.rates, 1 - settings.tracking.smoothing)
+    headroom = np.maximum(1 - before, rates * usual_radii / radii)
     factors = headroom / np.maximum(after - before, headroom)
     max_lengths = _compute_max_sum_length(inputs, roster) * limits * expected.allowances
     max_lengths[[len(item.weights) == 1 for item in inputs]] = math.inf
@@ -281,7 +282,7 @@ def _score_growths(
     growth_limit = _GROWTH_FACTOR * max(loss, rate * (1 - rate))
     loss_limits = np.where(measured.growths > 0, growth_limit, _SHRINKAGE_FACTOR * loss)
     max_growths: Doubles = limits * growth * weights + loss_limits * loss_weights
-    max_growths += (measured.growths < 0) * _ROW_SHRINKAGE * row_weights
+    max_growths += _ROW_GROWTH * np.maximum(row_weights - rate * weights / _MIN_POSITIVE_COUNT, 0)
     return np.abs(measured.growths) / (max_growths + _TINY)
 
 
@@ -382,7 +383,7 @@ def _compute_expectation(
     sums = [abs(math.fsum(values)) for values in zip(*ranges, strict=True)]
     return (
         math.fsum(weights),
-        max(weights),
+        max(weights) * math.sqrt(len(weights)),
         _compute_rms(scales, weights),
         _compute_rms(allowances, weights),
         math.fsum(map(max, ranges)),
