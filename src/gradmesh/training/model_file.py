@@ -1,15 +1,15 @@
 """The model file: safetensors with named tensors, the model config and the feature encoding."""
 
 from dataclasses import dataclass
+from itertools import accumulate, pairwise
 from pathlib import Path
 
 import msgspec
 import numpy as np
 import safetensors
-import safetensors.numpy
 import xxhash
 
-from gradmesh.arrays import FloatVector
+from gradmesh.arrays import FloatVector, view_bytes
 from gradmesh.data.encoding import FeatureEncoding
 from gradmesh.errors import GradmeshError, InputError
 from gradmesh.training.config import ModelConfig
@@ -70,17 +70,22 @@ def save_model(
         _ENCODING_KEY: msgspec.json.encode(encoding).decode(),
     }
     header[_CHECKSUM_KEY] = _compute_checksum(header, parameters)
-    content = safetensors.numpy.save(layout.split_vector(parameters), header)
+    tensors = dict(sorted(layout.split_vector(parameters).items()))
     with open_output_file(path) as stream:
-        stream.writelines(_sort_header(memoryview(content)))
+        stream.write(_encode_header(tensors, header))
+        stream.writelines(view_bytes(tensor.ravel()) for tensor in tensors.values())
 
 
-def _sort_header(content: memoryview) -> list[bytes | memoryview]:
-    """Return the parts of the file. The library writes the metadata in a random order."""
-    end = _LENGTH_BYTES + int.from_bytes(content[:_LENGTH_BYTES], "little")
-    header = msgspec.json.encode(msgspec.json.decode(content[_LENGTH_BYTES:end]), order="sorted")
+def _encode_header(tensors: dict[str, FloatVector], metadata: dict[str, str]) -> bytes:
+    """The library would copy the model twice, and write the metadata in a random order."""
+    offsets = pairwise(accumulate((tensor.nbytes for tensor in tensors.values()), initial=0))
+    fields = {
+        name: {"dtype": "F32", "shape": tensor.shape, "data_offsets": extent}
+        for (name, tensor), extent in zip(tensors.items(), offsets, strict=True)
+    }
+    header = msgspec.json.encode({**fields, "__metadata__": metadata}, order="sorted")
     header += b" " * (-len(header) % _LENGTH_BYTES)
-    return [len(header).to_bytes(_LENGTH_BYTES, "little"), header, content[end:]]
+    return len(header).to_bytes(_LENGTH_BYTES, "little") + header
 
 
 def load_model(

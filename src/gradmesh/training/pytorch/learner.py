@@ -115,6 +115,8 @@ class ModuleLearner:
         replica.finish_body()
         edits = compute_difference(settings, replica.program.current)
         gradient = replica.create_gradient(edits, loss + penalty, end_index, self._weight)
+        # The sum is as large as the model, and would otherwise be kept until the step.
+        replica.gradient_sum.clear_sum()
         if isinstance(replica, BuiltInReplica):
             return replace(gradient, rate=replica.optimizer.get_rate(task.position))
         return gradient

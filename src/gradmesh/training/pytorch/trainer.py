@@ -96,6 +96,8 @@ class TorchTrainer:
         has_sparse_tables: bool = True,
     ) -> Learner:
         """Return a learner with its own module."""
+        # It holds the parameters of the last check, and only a validation needs it again.
+        vars(self).pop("_scoring_module", None)
         flat_module = self._create_flat_module()
         if has_sparse_tables:
             flat_module.layout = self.layout
