@@ -8,6 +8,7 @@ from gradmesh.protocol.reduce.context import RoundContext
 from gradmesh.protocol.reduce.contributor import Contributor, Pace
 from gradmesh.protocol.wire.actions import ActionSink
 from gradmesh.protocol.wire.entries import EntryId
+from gradmesh.protocol.wire.entries import EntryId
 
 
 class Training:
@@ -32,7 +33,8 @@ class Training:
         self._timeouts = timeouts
         self._emit = emit
         self._validity_key: tuple[int, bool] | None = None
-        self._compute_seconds = 0.0
+        self._compute_seconds = self._typical_delay_seconds = self._head_at = 0.0
+        self._head: EntryId | None = None
         self._has_joined = self.is_stalled = self.is_lagging = False
 
     @property
@@ -47,6 +49,8 @@ class Training:
         self, context: RoundContext, router: Router, now: float, *, is_fetching_base: bool
     ) -> None:
         replica, contributor, job_log = self._replica, self._contributor, self._job_log
+        if self._head != context.head:
+            self._head, self._head_at = context.head, now
         if self._validity_key != (key := (job_log.loss_count, context.roster.is_defended)):
             self._validity_key = key
             contributor.discard_contributions()
@@ -71,6 +75,12 @@ class Training:
     def _start_gradient(self, context: RoundContext, now: float) -> None:
         if (header := self._job_log.state.header) and header.round_sum:
             self._compute_seconds = header.round_sum.compute_seconds
-        pace = Pace(self._compute_seconds, self._timeouts.round_seconds)
+            self._typical_delay_seconds = header.round_sum.delay_seconds
+        pace = Pace(
+            self._compute_seconds,
+            self._timeouts.round_seconds,
+            self._typical_delay_seconds,
+            now - self._head_at,
+        )
         if action := self._contributor.start_gradient(context, pace, now):
             self._emit(action)

@@ -31,10 +31,17 @@ _MIN_TIME_LIMIT_SECONDS = 0.1
 
 
 class Pace(NamedTuple):
-    """The time in which most workers compute a gradient, and that of a typical round."""
+    """The time in which most workers compute a gradient, and that of a typical round.
+
+    Attributes:
+        typical_delay_seconds: The time after an entry within which most workers start a gradient.
+        delay_seconds: This worker's time since its latest entry.
+    """
 
     compute_seconds: float
     round_seconds: float
+    typical_delay_seconds: float = 0.0
+    delay_seconds: float = 0.0
 
 
 class Contributor:
@@ -129,7 +136,7 @@ class Contributor:
         if self._step_durations and not plan.needs_validation:
             self.expected_seconds = statistics.median_high(self._step_durations) * step_count
         run = partial(compute_contribution, self._learner, task, self._index, context)
-        return Compute("learner", run, partial(self._finish_gradient, task), step_count)
+        return Compute("learner", run, partial(self._finish_gradient, task, pace), step_count)
 
     def _find_unapplied_total(self, context: RoundContext) -> Total | None:
         """Return the round's total, unless an earlier entry has that one."""
@@ -147,11 +154,13 @@ class Contributor:
         step_seconds = min(self._step_durations, default=0.0)
         if not (step_seconds and pace.compute_seconds):
             return local_steps
-        allowed_seconds = pace.compute_seconds + _SLACK_ROUNDS * max(pace)
+        allowed_seconds = pace.compute_seconds + _SLACK_ROUNDS * max(pace[:2])
         self._is_slow = step_seconds > allowed_seconds
         return max(1, min(local_steps, round(allowed_seconds / step_seconds)))
 
-    def _finish_gradient(self, task: GradientTask, result: Contribution, now: float) -> None:
+    def _finish_gradient(
+        self, task: GradientTask, pace: Pace, result: Contribution, now: float
+    ) -> None:
         if not task.needs_validation:
             step_count = min(
                 task.step_count, result.total.next_step_index - result.total.step_index
@@ -161,7 +170,11 @@ class Contributor:
         self.finished_at = now
         if result.total.weight:
             step_seconds = statistics.median_low(self._step_durations or [0.0])
-            total = replace(result.total, seconds=step_seconds * self._settings.local_steps)
+            total = replace(
+                result.total,
+                seconds=step_seconds * self._settings.local_steps,
+                delay_seconds=pace.delay_seconds,
+            )
             result = replace(result, total=total)
         else:
             # If all shards are empty, the round stays open until one has rows again.
@@ -176,10 +189,11 @@ class Contributor:
 
 
 def _compute_time_limit(context: RoundContext, pace: Pace) -> float:
-    """A job that waits for every worker stays reproducible."""
+    """A worker that starts late ends with the others. A job that waits for all is reproducible."""
     if not (context.roster.attacker_count and pace.compute_seconds):
         return math.inf
-    return max(pace.compute_seconds, _MIN_TIME_LIMIT_SECONDS)
+    lateness = max(0.0, pace.delay_seconds - pace.typical_delay_seconds)
+    return max(pace.compute_seconds - lateness, _MIN_TIME_LIMIT_SECONDS)
 
 
 def _create_task_key(context: RoundContext) -> Hashable:

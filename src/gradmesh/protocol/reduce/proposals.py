@@ -104,7 +104,7 @@ def _describe_sum(totals: dict[int, Total], result: RoundTotal, context: RoundCo
     step_counts = {i: total.next_step_index - plan.get_cursor(i) for i, total in used.items()}
     losses = [total.loss if abs(total.loss) < 1e38 else 0.0 for total in used.values()]
     has_losses = context.head.index % -(-len(context.roster.members) // _LOSSES_PER_ENTRY) == 0
-    seconds = sorted(total.seconds for total in used.values())
+    rank = math.ceil(_COMPUTE_TIME_QUANTILE * len(used)) - 1
     newest_number = max(total.model_number for total in used.values())
     newest = [total for total in used.values() if total.model_number == newest_number]
     return RoundSum(
@@ -123,7 +123,8 @@ def _describe_sum(totals: dict[int, Total], result: RoundTotal, context: RoundCo
         rejected_file_counts={i: n for i in totals if (n := totals[i].rejected_file_count)},
         rate=statistics.median_low(total.rate for total in newest),
         hyperparameters=_merge_hyperparameters(newest),
-        compute_seconds=seconds[math.ceil(_COMPUTE_TIME_QUANTILE * len(seconds)) - 1],
+        compute_seconds=sorted(total.seconds for total in used.values())[rank],
+        delay_seconds=sorted(total.delay_seconds for total in used.values())[rank],
         clip_summary=result.clip_summary,
         is_conserved=result.is_conserved,
         has_expired_rows=any(total.has_expired_rows for total in totals.values()),

@@ -74,6 +74,7 @@ class RoundSum(Struct, frozen=True, omit_defaults=True):
         rejected_file_counts: `Total.rejected_file_count`, where it is not 0.
         rate: The median of `Total.rate`.
         compute_seconds: The upper quartile of `Total.seconds`.
+        delay_seconds: That of `Total.delay_seconds`.
         clip_summary: What the clip of later rounds needs from this one.
         is_conserved: Whether the sum, plus clipping and rounding, equals the signed totals.
         input_digest: That of the `RoundInput` in the leader's log.
@@ -100,6 +101,7 @@ class RoundSum(Struct, frozen=True, omit_defaults=True):
     input_digest: Digest = b""
     has_expired_rows: bool = False
     byte_count: Count = 0
+    delay_seconds: Quantity = 0.0
 
 
 class PlanSummary(Struct, frozen=True, array_like=True):

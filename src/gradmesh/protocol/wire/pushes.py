@@ -40,6 +40,7 @@ class Total(Struct, frozen=True, array_like=True, omit_defaults=True):
         checksum: The linear checksum of the vector.
         length: Its Euclidean norm. Like its `digest`, it is set only in a defended job.
         seconds: The time that the worker needs for `local_steps` minibatches.
+        delay_seconds: The time from its model's entry to the start of the gradient.
         weight_factor: Multiplies the gradient too, to repay a debt. The clip's limits do not rise
             with it, so an attacker gains nothing from an absence.
     """
@@ -59,6 +60,7 @@ class Total(Struct, frozen=True, array_like=True, omit_defaults=True):
     length: Quantity = 0.0
     digest: Digest = b""
     weight_factor: WeightFactor = 1.0
+    delay_seconds: Quantity = 0.0
 
     @property
     def effective_weight(self) -> float:
