@@ -8,7 +8,6 @@ from gradmesh.protocol.reduce.context import RoundContext
 from gradmesh.protocol.reduce.contributor import Contributor, Pace
 from gradmesh.protocol.wire.actions import ActionSink
 from gradmesh.protocol.wire.entries import EntryId
-from gradmesh.protocol.wire.entries import EntryId
 
 
 class Training:
