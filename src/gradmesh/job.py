@@ -178,6 +178,8 @@ def _list_contradictions(job: Job, document: dict[str, Any]) -> dict[str, bool]:
         message = f'model.{key} has no effect; remove it, or set model.kind = "mlp"'
         rules[message] = is_logistic and key in model_keys
     if job.model.kind == "external":
+        message = 'tracking.overlap is not available with model.kind = "external"; remove it'
+        rules[message] = job.tracking.overlap
         training_keys = ("rounds", "local_steps", "scheduler_rounds", "seed")
         data_keys = set(DataConfig.__struct_fields__) - {"holdout", "rescan_seconds"}
         used_keys = {"data": data_keys, "model": ("kind",), "training": training_keys}
