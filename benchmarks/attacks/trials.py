@@ -171,7 +171,7 @@ def compute_entropy(rate):
 def run_trial(directory, commit, trial):
     limit_threads(1)
     # Each process runs one trial at a time.
-    built_in.MIN_SPARSE_ROW_COUNT = 0 if trial.is_fast else MIN_SPARSE_ROW_COUNT
+    built_in.MIN_SPARSE_ROW_COUNT = 1 if trial.is_fast else MIN_SPARSE_ROW_COUNT
     if trial.data == WEIGHT_TEST:
         scenario, attackers, evaluate_model = create_weight_scenario(trial)
     else:
