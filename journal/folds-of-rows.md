@@ -58,3 +58,6 @@ On seed 21 alone, the worst attacks were close enough, and I had converted all c
 With a sparse table, the worst attack on hotspots cost logistic regression 42.5% in lockstep, against 34.8% with a dense one. I suspected the growth limit, which
 sees only a sparse table's frequent rows. With all rows it was 42.5% too, and 4 bits changed nothing. The attack had changed: a sparse gradient lacks the regularizer, so the attacker
 now ascends the held-out loss itself. That attack costs 39.3% on the dense table.
+
+On the long task, that attack costs logistic regression 12.4% with a sparse table, and 5.1% with a dense one. Here the cause is the table's optimizer: an exact fold with growth over
+all rows gave 13.1%, but `optimizer = "adam"` gives 4.8% and 5.2%. Adagrad on rows probably moves a rare key to its biased optimum sooner.

@@ -104,4 +104,8 @@ Without the allowance for shrinking, 32 rows left the rate up to 0.8% low and th
 Wrong guess: that this floor is harmless, because honest radii reach it as soon as the median has a positive. Its unit is the zero-label gradient, which grows with
 the predicted rate. With a window of 10 rounds, an attacker raised that rate, and with it its own radius. A longer window keeps the burst and lowers the sustained rate.
 
-The cost remains: attacks on such data do twice the harm, and raised the predicted rate by up to 90%, against 33%. Two positives of one worker early in a term are still clipped.
+The simulator then named 15 of 20 honest workers, with a lowest weight of 0.888. Its first term had groups of two, in which the median growth was often that of the only worker with a positive.
+Two changes followed. A clipped positive no longer throttles the ordinary pushes after it, and a sum's floor grows with the root of its workers: 0.923. And the allowance for one row's growth
+has both signs, because a worker without a positive enlarges the model: 0.991, with nobody named. Before all of this, that job named 16, and its predicted rate was 21% low.
+
+The cost remains: attacks on such data do about three times the harm, and raised the predicted rate by up to 95%, against 33%. Two positives of one worker early in a term are still clipped.
