@@ -31,7 +31,8 @@ from gradmesh.worker.query_handler import Query
 WORKER_COUNT = 3
 TABLE_SHAPE = (2_400_000, 16)
 LAYER_SIZES = (168, 1024, 1024, 256, 1)
-PUSHED_ROW_COUNT = 105_000
+# The sum then has 23% of the rows.
+PUSHED_ROW_COUNT = 200_000
 GRADIENT_SECONDS = 0.1
 TIMEOUT_SECONDS = 600
 

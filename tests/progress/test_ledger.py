@@ -347,14 +347,14 @@ def test_the_checkpoint_that_erases_a_revoked_worker_is_retained():
 
 def test_large_checkpoints_are_rare():
     log = JobLog(2)
-    log.checkpoint_size = 2**29
+    log.checkpoint_size = 2**30
     log.append_rounds(600)
     assert [item.index for item in log.plan.checkpoints] == [0, 256, 512]
 
 
-def test_frequent_departures_write_no_more_checkpoints_than_log():
+def test_frequent_departures_write_at_most_as_many_checkpoints_as_the_period():
     log, indexes = JobLog(40, rounds=100_000), set()
-    log.checkpoint_size = 2**27
+    log.checkpoint_size = 2**28
     for count in range(200):
         for absent in ([count % 40], (), (), (), ()):
             log.append_round(absent)

@@ -10,10 +10,9 @@ from gradmesh.protocol.progress.tables import Flags
 from gradmesh.protocol.wire.entries import CheckpointId
 from gradmesh.protocol.wire.vectors import STRIPE_BYTES
 
-# The log between two periodic checkpoints has this many stripes, or this many checkpoints' bytes.
+# The log between two periodic checkpoints has this many stripes, or a checkpoint's size.
+# A restart replays it: journal/checkpoint-interval.md has the times.
 _MIN_INTERVAL_STRIPES = 64
-# A restart replays that log, so the ratio bounds its time: see journal/checkpoint-interval.md.
-_LOG_SIZE_RATIO = 2
 _MAX_HISTORY_COUNT = 8
 
 
@@ -41,9 +40,9 @@ def is_checkpoint_due(
 
 
 def count_allowed_checkpoints(snapshots: dict[int, Snapshot], stripe_count: int) -> int:
-    """Return how many checkpoints are together `_LOG_SIZE_RATIO` times smaller than that log."""
+    """Return how many checkpoints fit in the size of that log."""
     size = max((item.certified.size for item in snapshots.values() if item.certified), default=1)
-    return stripe_count * STRIPE_BYTES // (_LOG_SIZE_RATIO * size)
+    return stripe_count * STRIPE_BYTES // size
 
 
 def certify_snapshots(snapshots: dict[int, Snapshot], certified: Iterable[CheckpointId]) -> None:
