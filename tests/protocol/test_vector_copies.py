@@ -114,3 +114,22 @@ def test_a_job_continues_if_only_requested_copies_arrive(is_announced):
     simulator.transmit = transmit
     simulator.run_until_finished()
     assert_equal_weights(simulator)
+
+
+def test_a_delayed_detached_entry_does_not_displace_the_next_one():
+    def is_detached(message):
+        return isinstance(message, Entries) and message.entries[0].vector.reference
+
+    def transmit(sender, receiver, is_request, payload):
+        packet = decode_packet(bytes(payload))
+        messages = [m for m in packet.messages if not getattr(m, "is_total", False)]
+        for message in list(filter(is_detached, messages)):
+            messages += previous.get(receiver, ())
+            previous[receiver] = [message]
+        packet.messages = tuple(messages)
+        Simulator.transmit(simulator, sender, receiver, is_request, bytes(encode_packet(packet)))
+
+    simulator = create_simulator(create_topology([3]), settings=create_large_settings())
+    previous, simulator.transmit = {}, transmit
+    run_to_position(simulator, 20)
+    assert len(previous) == 2

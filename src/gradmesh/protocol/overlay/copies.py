@@ -159,12 +159,15 @@ class VectorExchange:
         if isinstance(message, ProposalInput):
             slot, head = message.ordinal, message.head
         elif isinstance(message, Entries) and len(message.entries) == 1:
-            slot, head = -1, self._head
+            slot, head = -1, message.entries[0].header.parent
         else:
             return False
         _map_vectors(message, record_digest)
         if digests and head >= self._head:
-            self._get_peer(link).held[slot] = _HeldMessage(message, digests, head, request_at)
+            held = self._get_peer(link).held
+            # A delayed message must not displace a later one, which is not sent again.
+            if slot not in held or head >= held[slot].head:
+                held[slot] = _HeldMessage(message, digests, head, request_at)
         return bool(digests)
 
     def iterate_ready_messages(self) -> Iterator[tuple[Link, Message, Callable[[], object]]]:
