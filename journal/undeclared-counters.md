@@ -19,7 +19,7 @@ edit, all counters restart together, and every edit comes late. A strict xfail r
 In the round after a restart or a repeat, the worker of rank `r` runs `r % 3` discarded bodies. A flag still fires in one round on all workers.
 A counter fires in three different rounds, so no entry adopts the edit, and a worker whose edit the entry lacks raises an error. For a write, the
 existing comparison of parameters does. With two offsets, the half that has the lowest index would be a quorum, and continue with the wrong rate.
-The cost is at most two bodies and one copy of the state for each restart.
+The cost is at most two bodies for each restart, and a copy of the state if the loop has ever written to it.
 
 The offsets run in the second round because the first lacks the code after `step`, and because the constructor must not show a round below the published one.
 
@@ -32,6 +32,7 @@ The offsets run in the second round because the first lacks the code after `step
 
 ## What remains
 
+A counter whose first write, or first edit, falls in the one or two rounds before the offsets apply can still pass, and so can an occasional write by a job's only worker.
 A counter that never reaches its value after the restart causes nothing that could be checked. A script with its own checkpoints has the same limit.
 
 ## Fixed iteration counts
