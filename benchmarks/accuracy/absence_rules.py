@@ -19,7 +19,7 @@ from gradmesh.data.keys import SKETCH_SIZE
 from gradmesh.optimizers import Optimizer
 from gradmesh.optimizers.ownership import RowOwnership
 from gradmesh.optimizers.schedule import sample_schedule_factors
-from gradmesh.protocol import Step
+from gradmesh.protocol import Step, TableRows
 from gradmesh.protocol.progress.ledger import StepUpdate
 from gradmesh.training.config import ModelConfig
 from gradmesh.training.defaults import resolve_gradient_floor
@@ -98,11 +98,12 @@ class RandomJob:
         """Return each worker's held-out loss, the last round, and the named workers."""
         trainer, config = self.trainer, self.config
         model = trainer.create_parameters(seed)
-        optimizer = Optimizer(trainer.layout, config, model, trainer.table_names, self.ownership)
+        tables = trainer.table_names, self.ownership, self.ownership.l2
+        optimizer = Optimizer(trainer.layout, config, model, *tables)
         order = np.random.default_rng(seed).permutation(self.row_count)
 
         def apply_step(cursors, is_present, position, absent_shards=(), weight_factors=None):
-            factors, gradient = is_present.astype(float), 0
+            factors, parts = is_present.astype(float), []
             for index, factor in (weight_factors or {}).items():
                 factors[index] *= factor
             for factor in set(factors.tolist()) - {0}:
@@ -111,9 +112,11 @@ class RandomJob:
                 rows = workers, order[offsets % self.row_count]
                 columns = self.numeric, self.keys, self.labels
                 batch = Batch(*(np.concatenate(column[rows]) for column in columns))
-                share = factor * len(workers) / float(factors.sum())
-                gradient += share * trainer.compute_gradient(model, batch)[1]
-            optimizer.apply_step(Step(gradient, position, 0, absent_shards=absent_shards))
+                parts.append((factor * len(workers) / float(factors.sum()), batch))
+            gradient, tables = self._sum_gradients(model, parts)
+            optimizer.apply_step(
+                Step(gradient, position, 0, absent_shards=absent_shards, tables=tables)
+            )
 
         if rule == "leave out":
             for position, cursors in enumerate((trace.cumsum(0) - trace)[: config.rounds]):
@@ -139,6 +142,22 @@ class RandomJob:
                 optimizer.load_state(states[update.checkpoint.entry.index])
         named = list(log.summarize_weights().missing_workers)
         return self._compute_losses(model), plan.round, named
+
+    def _sum_gradients(self, model, parts):
+        """Return `Step.gradient` and `Step.tables` for pairs of a share and a batch."""
+        trainer = self.trainer
+        if not trainer.layout.sparse_names:
+            return sum(
+                share * trainer.compute_gradient(model, batch)[1] for share, batch in parts
+            ), ()
+        results = [
+            (share, *trainer.compute_sparse_gradient(model, [batch])[1:]) for share, batch in parts
+        ]
+        indexes = np.unique(np.concatenate([rows.indexes for *_, rows in results]))
+        values = np.zeros((len(indexes), results[0][2].values.shape[1]), model.dtype)
+        for share, _, rows in results:
+            values[np.searchsorted(indexes, rows.indexes)] += share * rows.values
+        return sum(share * dense for share, dense, _ in results), [TableRows(indexes, values)]
 
     def _compute_losses(self, model):
         losses = []

@@ -65,14 +65,14 @@ class JobLog:
         return update
 
     def compute_shares(self):
-        """Return each worker's part of the model's steps, as a fraction of the largest part."""
+        """Return each worker's part of the model's steps, relative to one that was never absent."""
         shares = np.zeros(self.membership.index_count)
         for item in self._model_sums[-1]:
             factors = unpack_mask(item.contributors, len(shares)).astype(float)
             for index, factor in [*item.weight_factors.items(), *item.clip_factors.items()]:
                 factors[index] *= factor
             shares += item.rate * factors / item.weight
-        return shares / shares.max()
+        return shares / sum(item.rate / item.weight for item in self._model_sums[-1])
 
     def append_round(self, absent=(), **fields):
         if not self.plan.needs_gradients:

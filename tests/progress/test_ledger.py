@@ -153,6 +153,15 @@ def test_one_extension_serves_later_absences_too():
     assert log.compute_shares() == pytest.approx([1] * 30, abs=1e-3)
 
 
+def test_a_large_job_without_rounds_for_a_second_repair_repays_and_names_nobody():
+    log = JobLog(30)
+    log.append_rounds(200, [1])
+    log.append_rounds(100)
+    log.append_rounds(100, [2])
+    assert not log.finish_job().missing_workers and log.ledger.extension_rounds == 200
+    assert log.compute_shares() == pytest.approx([1] * 30, abs=1e-3)
+
+
 def test_an_extension_does_not_spend_the_rounds_of_a_worker_that_is_still_absent():
     log = JobLog(30, 100)
     log.append_rounds(50)

@@ -26,6 +26,9 @@ WEIGHT_TOLERANCE = 1 - LIMITED_WEIGHT
 RECENT_DISCOUNT = 0.1
 # A step is part of an outage if it lacks more than this fraction of the objective's weight.
 OUTAGE_FRACTION = 0.1
+# The part of the rate that a worker may miss, if it repays that. An adaptive optimizer normalizes a
+# repayment again on the parameters that only one shard trains.
+MAX_MISSED_FRACTION = 0.5
 # The time constant of `deficit` is this part of the job at the peak learning rate.
 _MEMORY_FRACTION = 0.01
 

@@ -22,10 +22,6 @@ from gradmesh.protocol.wire.plans import PlannedCheckpoint, RoundPlan
 from gradmesh.protocol.wire.settings import ProtocolSettings
 from gradmesh.protocol.wire.signatures import decode_statement
 
-# An adaptive optimizer normalizes a repayment again on parameters that only one shard trains.
-# journal/absence-rules.md has the loss after that part of the rate, and after more.
-_MAX_MISSED_FRACTION = 0.5
-
 
 class Ledger(Struct, kw_only=True, dict=True):
     """The state after one entry. Only `advance_ledger` assigns to it, before it returns it.
@@ -88,11 +84,6 @@ class Ledger(Struct, kw_only=True, dict=True):
     def model_position(self) -> int:
         """It is below the plan's position if early stopping has returned to an earlier version."""
         return self.model.selected_position or self.model.position
-
-    @property
-    def excused_fraction(self) -> float:
-        """The part of the learning rate that a worker may miss, if it repays that."""
-        return 0.0 if self.is_strict else _MAX_MISSED_FRACTION
 
     @cached_property
     def plan(self) -> RoundPlan:

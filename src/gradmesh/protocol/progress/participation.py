@@ -6,6 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from gradmesh.protocol.consensus.members import Amendment, Membership
+from gradmesh.protocol.consensus.roster import count_attackers
 from gradmesh.protocol.progress.schedule import count_last_part_rounds
 from gradmesh.protocol.progress.tables import Flags, Table
 from gradmesh.protocol.wire.entries import RoundSum
@@ -43,6 +44,11 @@ class Participation(NamedTuple):
     is_contributing: Flags
     is_absent: Flags
     step_counts: NDArray[np.int64]
+
+
+def is_small_job(workers: Table) -> bool:
+    """Return whether the job has too few members to spare one."""
+    return not count_attackers(int(np.count_nonzero(workers["is_member"])))
 
 
 def add_member(workers: Table, index: int, membership: Membership) -> None:

@@ -7,17 +7,15 @@ workers at once. journal/absence-rules.md compares the alternatives.
 from collections.abc import Iterator, Sequence
 from itertools import zip_longest
 
-import numpy as np
-
-from gradmesh.protocol.consensus.roster import count_attackers
 from gradmesh.protocol.progress.accounts import (
+    MAX_MISSED_FRACTION,
     RECENT_DISCOUNT,
     WEIGHT_TOLERANCE,
     ModelProgress,
     find_decay_position,
 )
 from gradmesh.protocol.progress.ledger import Ledger
-from gradmesh.protocol.progress.participation import find_reliable_workers
+from gradmesh.protocol.progress.participation import find_reliable_workers, is_small_job
 from gradmesh.protocol.progress.repayment import RepaymentPlanner
 from gradmesh.protocol.progress.retention import Snapshot
 from gradmesh.protocol.progress.schedule import (
@@ -40,11 +38,6 @@ _MAX_EXTENDED_FRACTION = 0.25
 _UNKNOWN_SCHEDULE_FRACTION = 0.1
 # The first gradients dominate an optimizer's moments, and so outweigh their own steps.
 _FIRST_STEP_FACTOR = 3.0
-
-
-def is_small_job(workers: Table) -> bool:
-    """Return whether the job has too few members to spare one, or to have steady churn."""
-    return not count_attackers(int(np.count_nonzero(workers["is_member"])))
 
 
 def is_strict_job(ledger: Ledger, settings: ProtocolSettings) -> bool:
@@ -153,9 +146,8 @@ class RepairPlanner:
                 return True
         extension_count = model.position - self._find_position(is_claimant, WEIGHT_TOLERANCE)
         # Only an extension also gives later absences the steps that a strict job needs.
-        if self._ledger.is_strict and not self._is_small_job:
-            return extension_count >= step_count
-        return 2 * extension_count >= step_count
+        is_extension_preferred = self._ledger.is_strict and not self._is_small_job
+        return extension_count >= step_count * (2 if is_extension_preferred else 0.5)
 
     def _find_position(self, is_claimant: Flags, tolerance: float) -> int:
         """Return the last position from which the schedule brings all within `tolerance`."""
@@ -172,7 +164,7 @@ class RepairPlanner:
         total = model.scheduled_factor + unscheduled
         missed_rate = accounts["missed_rate"].max(initial=0, where=is_claimant)
         excess = (missed_rate - model.extension_rate) / model.peak_rate
-        excess -= (tolerance + self._ledger.excused_fraction) * total
+        excess -= (tolerance + (not self._ledger.is_strict) * MAX_MISSED_FRACTION) * total
         return (
             min(position, find_position(settings, excess + unscheduled)) if excess > 0 else position
         )

@@ -15,8 +15,8 @@ from gradmesh.protocol.progress.accounts import (
     sum_weights,
 )
 from gradmesh.protocol.progress.ledger import Ledger, RestoreUpdate, StepUpdate
-from gradmesh.protocol.progress.participation import WORKER_TYPE, Participation
-from gradmesh.protocol.progress.repairs import RepairPlanner, is_small_job, is_strict_job
+from gradmesh.protocol.progress.participation import WORKER_TYPE, Participation, is_small_job
+from gradmesh.protocol.progress.repairs import RepairPlanner, is_strict_job
 from gradmesh.protocol.progress.repayment import RepaymentPlanner
 from gradmesh.protocol.progress.retention import Snapshot
 from gradmesh.protocol.progress.schedule import compute_factor, is_last_part

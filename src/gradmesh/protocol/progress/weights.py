@@ -8,9 +8,14 @@ import numpy as np
 from numpy.typing import NDArray
 
 from gradmesh.protocol.consensus.members import Membership
-from gradmesh.protocol.progress.accounts import RECENT_DISCOUNT, ModelProgress, amend_accounts
+from gradmesh.protocol.progress.accounts import (
+    MAX_MISSED_FRACTION,
+    RECENT_DISCOUNT,
+    ModelProgress,
+    amend_accounts,
+)
 from gradmesh.protocol.progress.ledger import Ledger
-from gradmesh.protocol.progress.participation import WORKER_TYPE, amend_workers
+from gradmesh.protocol.progress.participation import WORKER_TYPE, amend_workers, is_small_job
 from gradmesh.protocol.progress.tables import Flags, Table, copy_table
 from gradmesh.protocol.wire.status import LIMITED_WEIGHT, MemberStatus
 
@@ -45,7 +50,8 @@ def summarize_weights(ledger: Ledger, membership: Membership) -> WeightSummary:
     accounts = model.accounts
     indexes = np.flatnonzero(workers["is_member"] & ~workers["is_empty"]).tolist()
     is_added = accounts["step_count"] + accounts["missed_count"] < model.step_count
-    unclipped = _compute_unclipped_weights(ledger, model, indexes, is_added)
+    excused_fraction = 0 if ledger.is_strict and is_small_job(workers) else MAX_MISSED_FRACTION
+    unclipped = _compute_unclipped_weights(model, is_added, excused_fraction)
     retained = (1 - accounts["clipped_weight"]).clip(0, 1)
     # A model that has not converged still lacks what an ended clip has removed.
     retained = retained.clip(
@@ -92,14 +98,14 @@ def list_member_statuses(ledger: Ledger, membership: Membership) -> list[MemberS
 
 
 def _compute_unclipped_weights(
-    ledger: Ledger, model: ModelProgress, indexes: list[int], is_added: Flags
+    model: ModelProgress, is_added: Flags, excused_fraction: float
 ) -> NDArray[np.float64]:
     """Return each worker's exact share, or less if a model that forgets quickly would have less."""
-    accounts, shares = model.accounts, 1 - _compute_debts(model)
+    accounts = model.accounts
     missed_rates = accounts["missed_rate"] - model.extension_rate
     limits = [
-        shares / (shares[indexes].max(initial=0) or 1.0),
-        1 - missed_rates / (model.scheduled_rate or 1.0) + ledger.excused_fraction,
+        1 - _compute_debts(model),
+        1 - missed_rates / (model.scheduled_rate or 1.0) + excused_fraction,
         1 - accounts["deficit"] * (accounts["absent_count"] == 0),
         1 - accounts["recent_deficit"],
         1 - accounts["initial_deficit"],

@@ -45,8 +45,9 @@ class _Result(NamedTuple):
 def check_result(trial: Trial, report: HistoryReport) -> None:
     if result := find_result(trial):
         _check_shares(result, report)
-        _check_weights(trial, result, report)
-        _check_named_workers(trial, result, _check_repairs(trial, result, report), report)
+        is_at_bound = _check_repairs(trial, result, report)
+        _check_weights(trial, result, is_at_bound or _has_churn(result), report)
+        _check_named_workers(trial, result, is_at_bound, report)
 
 
 def find_result(trial: Trial) -> _Result | None:
@@ -90,8 +91,7 @@ def _check_shares(result: _Result, report: HistoryReport) -> None:
         total += (share := round_sum.rate / round_sum.weight)
         for index in debts:
             debts[index] += share * ((index in absent) + 1 - round_sum.weight_factors.get(index, 1))
-    max_share = total - max(0, min(debts.values(), default=0))
-    if indexes := [i for i in debts if weights[i] * max_share > total * (1 + 1e-9) - debts[i]]:
+    if indexes := [i for i in debts if weights[i] * total > total * (1 + 1e-9) - debts[i]]:
         report.add_finding("shares", f"workers {indexes} have less than their weights {weights}")
 
 
@@ -119,7 +119,8 @@ def _measure_weights(trial: Trial, result: _Result) -> FloatVector:
     return weights * len(weights) / (weights.sum() if is_partial else 1)
 
 
-def _check_weights(trial: Trial, result: _Result, report: HistoryReport) -> None:
+def _check_weights(trial: Trial, result: _Result, is_repaid: bool, report: HistoryReport) -> None:
+    """With `is_repaid`, absences get no further repair, and only the loss is promised."""
     if np.abs(_measure_weights(trial, result) - 1).max(initial=0) <= _WEIGHT_TOLERANCE:
         report.counts["results within 2%"] += 1
         return
@@ -139,27 +140,28 @@ def _check_weights(trial: Trial, result: _Result, report: HistoryReport) -> None
     if not indexes:
         return
     weights = model[indexes]
-    is_equal = np.abs(weights - weights.mean()).max() <= _WEIGHT_TOLERANCE * abs(weights.mean())
+    is_equal = _measure_spread(weights) <= _WEIGHT_TOLERANCE + _measure_spread(expected[indexes])
     # A removed worker keeps its share of a model that does not converge.
     count = len(result.trained.applied_weights)
     expected_weights = expected[indexes] * count / (count + len(result.trained.removed_workers))
     has_progress = (
         not is_converged and (expected_weights - weights).max() * count <= _WEIGHT_TOLERANCE
     )
-    is_adaptive = not trial.case.training or trial.case.training.optimizer not in (
-        "sgd",
-        "momentum",
-    )
+    has_state = not trial.case.training or trial.case.training.optimizer != "sgd"
     if is_equal and (has_progress or error <= control_error + _WEIGHT_TOLERANCE):
         report.counts["results with equal weights that do not converge"] += 1
-    elif has_progress and is_adaptive and len(result.model_steps) > len(control_result.model_steps):
-        # Such an optimizer normalizes a repayment again, and an extension trains all workers.
+    elif has_progress and has_state and len(result.model_steps) > len(control_result.model_steps):
+        # An extension trains all workers, and the optimizer's state distorts the repayment.
         report.counts["results with each worker's fault-free progress"] += 1
-    elif _has_churn(result) and _compute_loss_ratio(model, expected, indexes) <= 1.02:
-        report.counts["results under churn with each worker's fault-free loss"] += 1
+    elif is_repaid and _compute_loss_ratio(model, expected, indexes) <= 1.02:
+        report.counts["results with each worker's fault-free loss"] += 1
     else:
         message = f"a weight is {error:.1%} off the optimum, against {control_error:.1%} without"
         report.add_finding("weights", f"{message} faults; workers {indexes} have {weights * count}")
+
+
+def _measure_spread(weights: FloatVector) -> float:
+    return float(np.abs(weights - weights.mean()).max() / max(abs(weights.mean()), 1e-30))
 
 
 def _compute_loss_ratio(model: FloatVector, expected: FloatVector, indexes: list[int]) -> float:
@@ -182,7 +184,7 @@ def _check_repairs(trial: Trial, result: _Result, report: HistoryReport) -> bool
         report.add_finding("repair_length", message)
     is_exempt = sizes[-1] < MEMBERS_PER_ATTACKER and not _has_churn(result)
     absence = max(missed_counts[index] for index in membership.members)
-    return added_rounds >= min(2 * rounds, math.inf if is_exempt else absence)
+    return 0 < min(2 * rounds, math.inf if is_exempt else absence) <= added_rounds
 
 
 def _check_named_workers(
