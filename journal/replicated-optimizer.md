@@ -42,6 +42,7 @@ With the tolerance for other hardware, the difference between 0.1/22 and 0.1/23 
 
 `ALL_PROGRAMS=1 pytest tests/pytorch/test_program_processes.py`: 41 programs end within 2e-5 of plain PyTorch. With 20 workers and the default clip, 5 ended up to 0.025 off,
 and two runs named an honest worker as clipped. Those 5 pass without clipping and stale totals, as the test now runs.
+Three processes with default settings, Accelerate, BatchNorm, `GradScaler`, AdamW beside `SparseAdam`, a slow worker and a SIGKILL of all ended 5e-7 off after 80 rounds.
 Three processes with scalar, AVX2 and the machine's default kernels, Accelerate's loader, BatchNorm, schedule-free AdamW and a SIGKILL of all ended 5e-7 off after 120 rounds. With Muon, which uses bfloat16, 1.1e-3.
 
 `python -m benchmarks.performance.own_loop`, 3 workers on 3 cores of a busy machine, three alternating runs, in ms a round:

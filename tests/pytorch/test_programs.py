@@ -11,6 +11,9 @@ from tests.pytorch.programs import (
     LATE_COUNTER_PROGRAMS,
     PROGRAMS,
     ROUND_COUNT,
+    Program,
+    increment_count,
+    scale_rate,
 )
 from tests.pytorch.scripted_core import ScriptedCore
 
@@ -77,6 +80,13 @@ def test_undeclared_counter_is_refused_after_a_fault(check_program, name, fault,
 def test_undeclared_counter_is_refused_at_its_first_effect(check_program, name, faults):
     with pytest.raises(InputError, match="loop_state"):
         check_program(LATE_COUNTER_PROGRAMS[name], faults)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no effect reveals the counter")
+def test_undeclared_counter_that_no_longer_reaches_its_edit_is_refused(check_program):
+    program = Program(run_before=lambda loop: increment_count(loop) == 27 and scale_rate(loop))
+    with pytest.raises(InputError, match="loop_state"):
+        check_program(program, {"restart_all": 16})
 
 
 @pytest.mark.parametrize("name", DIVERGING_PROGRAMS)
