@@ -238,9 +238,10 @@ class Optimizer:
         """A row has the sum of up to `1 / forgetting_rate` squares, where Adam has their mean."""
         config, scales = self._config, self._scales[name]
         forgetting_rate = (1 - config.beta2) / _TABLE_HORIZON_FACTOR
-        rate = get_peak_learning_rate(config) * scales.rate_factor
+        rate = get_peak_learning_rate(config) * scales.row_rate_factor
         rate *= math.sqrt(min(config.rounds, 1 / forgetting_rate))
-        rate *= min(1.0, compute_decay_factor(config, position) / _ROW_DECAY_FRACTION)
+        decay = compute_decay_factor(config, position)
+        rate *= min(1.0, decay / _ROW_DECAY_FRACTION) * (2 * decay if scales.is_offset_table else 1)
         floor = max(_ROW_FLOOR_FRACTION * scales.floor, config.epsilon)
         weight = self._averager.step_weight if self._averager else 0.0
         l2 = self._sparse_l2[name]

@@ -8,15 +8,19 @@ from gradmesh.arrays import FloatVector
 from gradmesh.kernels.matrices import sum_squares
 from gradmesh.optimizers.config import TrainingConfig
 
+_MIN_ROW_RATE_FACTOR = 0.2
+
 
 class TensorScales(NamedTuple):
     """`floor` is about one row's gradient, which falls with the square root of a network's width.
 
     Attributes:
+        row_rate_factor: Replaces `rate_factor` for a table that is stepped by rows.
         is_offset_table: Whether it is a table with one value a key.
     """
 
     rate_factor: float
+    row_rate_factor: float
     floor: float
     is_table: bool
     is_offset_table: bool
@@ -30,13 +34,16 @@ def compute_scales(
     width_factor, width_root = compute_width_factor(config, shapes), math.sqrt(_get_width(shapes))
     scales = {}
     for name, tensor in tensors.items():
-        factor, is_table = width_factor, name in table_names
+        factor, row_factor, is_table = width_factor, 1.0, name in table_names
         if is_table:
             # Large initial values, as PyTorch's tables have, must move far.
-            factor = math.sqrt(max(width_factor, min(1.0, _estimate_mean_square(tensor))))
+            mean_square = min(1.0, _estimate_mean_square(tensor))
+            factor = math.sqrt(max(width_factor, mean_square))
+            if config.width_scaling:
+                row_factor = max(_MIN_ROW_RATE_FACTOR, math.sqrt(mean_square))
         is_offset_table = is_table and not get_matrix_shape(tensor.shape)
         floor = (config.gradient_floor or 0.0) / (1 if is_offset_table else width_root)
-        scales[name] = TensorScales(factor, floor, is_table, is_offset_table)
+        scales[name] = TensorScales(factor, row_factor, floor, is_table, is_offset_table)
     return scales
 
 
