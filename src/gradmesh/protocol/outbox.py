@@ -59,13 +59,13 @@ class Outbox:
         links.probe_unacknowledged_links(now)
         for link in list(links.due_links):
             if link in links.live_links or (link.is_dialed and links.is_responsive(link.peer, now)):
-                self._offer_messages(link, roles, state, subtree)
+                self._offer_messages(link, roles, state, subtree, now)
         return links.flush_links(
             log.public_head, log.committed_index, self.timeouts.retry_seconds, now
         )
 
     def _offer_messages(
-        self, link: Link, roles: TermRoles, state: PeerState, subtree: Subtree
+        self, link: Link, roles: TermRoles, state: PeerState, subtree: Subtree, now: float
     ) -> None:
         if link is roles.router.parent:
             connected, lagging, silent = map(encode_mask, subtree)
@@ -73,7 +73,7 @@ class Outbox:
         elif link is self.replicator.source:
             state = replace(state, is_pulling=True)
         elif not link.state.is_pulling:
-            state = self.gossip.state
+            state = self.gossip.select_state(link, now)
         if digests := self.vectors.list_missing_vectors(link):
             state = replace(state, missing_vectors=digests)
         self.gossip.offer_term(link)

@@ -3,6 +3,8 @@
 import math
 from typing import cast
 
+from msgspec.structs import replace
+
 from gradmesh.protocol.consensus.members import Membership
 from gradmesh.protocol.consensus.terms import Election
 from gradmesh.protocol.overlay.links import UNKNOWN_STATE, Link
@@ -19,7 +21,6 @@ class Gossip:
     """A change enters a batch at once, unless the previous batch is recent.
 
     Attributes:
-        state: This worker's, as of the latest batch.
         deadline: The time of the next batch.
     """
 
@@ -38,7 +39,7 @@ class Gossip:
         self._batch_key: object = None
         self._urgent_key: object = None
         self._requests = self._notices = frozenset[Envelope]()
-        self.state = UNKNOWN_STATE
+        self._state = UNKNOWN_STATE
         self.deadline = math.inf
 
     def poll(self, state: PeerState, now: float) -> bool:
@@ -47,15 +48,22 @@ class Gossip:
         if self._batch_key == (key := (state, election.request_mask, board.revision)):
             return False
         urgent_key = state.term, election.proposed_term, board.own_kind
-        has_lost_path = state.path is None and self.state.path is not None
+        has_lost_path = state.path is None and self._state.path is not None
         deadline = self._batched_at + self._batch_seconds
         if now < deadline and urgent_key == self._urgent_key and not has_lost_path:
             self.deadline = deadline
             return False
         self._batch_key, self._urgent_key, self._batched_at = key, urgent_key, now
-        self.state, self._notices = state, board.envelopes
+        self._state, self._notices = state, board.envelopes
         self._requests = frozenset(election.requests.values())
         return True
+
+    def select_state(self, link: Link, now: float) -> PeerState:
+        """A search changes `reachable` in each tick, which an unused link need not follow."""
+        sent = link.get_key("state")
+        if link.is_needed or link.needed_at == now or not isinstance(sent, PeerState):
+            return self._state
+        return sent if sent == replace(self._state, reachable=sent.reachable) else self._state
 
     def offer_term(self, link: Link) -> None:
         """Until the peer has told its term, offer everything, which saves a round trip."""
