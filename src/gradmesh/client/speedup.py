@@ -61,5 +61,5 @@ def _measure_weights(manifest_directory: Path, state: StoredState | None) -> App
         compute_effective_node_count([weights[i] for i in speeds], list(speeds.values())),
         {index: weight / mean_weight for index, weight in weights.items()},
         first_round=1,
-        last_round=round_count,
+        last_round=ledger.round - ledger.skipped_rounds,
     )
