@@ -13,6 +13,7 @@ from tests.protocol.cluster import (
     get_final_state,
     list_events,
     run_to_position,
+    run_until,
 )
 from tests.protocol.slow_links import SlowLinkSimulator, finish_job
 
@@ -101,3 +102,15 @@ def test_one_dead_link_of_twenty_is_awaited_only_once():
     simulator.queue.run_for(1.25 * simulator.scenario.settings.network.liveness_timeout_seconds)
     assert count_rounds(simulator, 3) > 0.8 * 3 * regular_count
     assert simulator.workers[0].get_status().term.slow_workers == (19,)
+
+
+def test_a_worker_behind_a_narrow_link_catches_up_with_short_rounds():
+    simulator = create_job("defended_worker", 10_000, vector_seconds=0.05)
+    run_to_position(simulator, 10)
+    apply_fault(simulator, Pause(workers=(19,)), 2.5)
+    assert simulator.list_omissions()
+    sums = simulator.omitted_workers
+    run_until(simulator, lambda: not sums[max(sums)], timeout_seconds=20)
+    simulator.queue.run_for(4)
+    sums.clear()
+    assert count_rounds(simulator, 1) and not simulator.list_omissions()

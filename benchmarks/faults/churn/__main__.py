@@ -46,6 +46,7 @@ def main():
     parser.add_argument("--workers", type=int, default=30)
     parser.add_argument("--target", type=int, default=7, help="The worker of a single fault.")
     parser.add_argument("--rounds", type=int, default=240)
+    parser.add_argument("--hidden-sizes", type=int, nargs="+", default=[32])
     parser.add_argument("--gradient-seconds", type=float, default=0.4)
     parser.add_argument("--round-trip-seconds", type=float, default=0.05)
     parser.add_argument("--seed", type=int, default=0)

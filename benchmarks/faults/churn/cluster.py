@@ -23,8 +23,8 @@ SITE_COUNT = 6
 # The target worker has a namespace of its own, so that its link can be slowed or cut.
 TARGET_NAMESPACE = SITE_COUNT
 FIRST_PORT = 7400
-LOCAL_STEPS = 8
-ROLES = ("leaf", "co-signer", "aggregator", "leader")
+LOCAL_STEPS = 4
+ROLES = ("leaf", "aggregator", "co-signer", "leader")
 _TIMEOUT_RATIO = 3
 
 
@@ -48,7 +48,7 @@ class TimedDriver(WorkerDriver):
     def _report_progress(self):
         super()._report_progress()
         roles, row = self._node.roles, self._row
-        flags = True, roles.cosigner, roles.router.children, roles.leader
+        flags = True, roles.router.children, roles.cosigner, roles.leader
         row["role"] = max(index for index, flag in enumerate(flags) if flag)
         if (round_number := self._node.reported_round) and not row["times"][round_number]:
             row["times"][round_number] = time.monotonic()
@@ -97,8 +97,8 @@ class Cluster:
     def get_shard_path(self, index):
         return sorted(Path("shards").iterdir())[self.get_shard_index(index)]
 
-    def find_worker(self, role):
-        return [i for i in self.process_ids if self.rows[i]["role"] == ROLES.index(role)][-1]
+    def find_workers(self, role):
+        return [i for i in self.process_ids if self.rows[i]["role"] == ROLES.index(role)]
 
     def run_command(self, *arguments):
         subprocess.run([*COMMAND, *map(str, arguments)], check=True, capture_output=True)
@@ -154,7 +154,13 @@ class Cluster:
     def _provision_job(self, reroute_rounds):
         options = self.options
         self.run_command("generate", ".", "--workers", options.workers, "--seed", options.seed)
-        lines = ["[model]", "kind = 'mlp'", "[training]", f"rounds = {options.rounds}"]
+        lines = ["[model]", "kind = 'mlp'", f"hidden_sizes = {options.hidden_sizes}"]
+        lines += [
+            "[training]",
+            f"rounds = {options.rounds}",
+            "optimizer = 'adam'",
+            "batch_size = 32",
+        ]
         lines += [f"local_steps = {LOCAL_STEPS}", f"seed = {options.seed}"]
         lines += ["[network]", f"reroute_rounds = {reroute_rounds}"] * bool(reroute_rounds)
         for site in range(SITE_COUNT):

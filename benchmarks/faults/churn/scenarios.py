@@ -2,6 +2,7 @@
 
 import itertools
 import random
+from functools import partial
 from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM
 
 import numpy as np
@@ -112,7 +113,10 @@ def measure_delays(cluster, signal_number):
     round_seconds = np.median(np.diff(cluster.list_round_times()))
     delays = {}
     for role in [*ROLES, "leader's site"]:
-        indexes = [cluster.find_worker(role if role in ROLES else "leader")]
+        find_workers = partial(cluster.find_workers, role if role in ROLES else "leader")
+        # In some terms every aggregator is a co-signer too.
+        cluster.wait_until(find_workers)
+        indexes = find_workers()[:1]
         if role not in ROLES:
             indexes = cluster.list_site_workers(cluster.get_site(indexes[0]))
         first = cluster.get_round() - 1

@@ -20,6 +20,7 @@ from gradmesh.protocol.overlay.discovery import Discovery
 from gradmesh.protocol.overlay.gossip import Gossip
 from gradmesh.protocol.overlay.links import Link, LinkTable
 from gradmesh.protocol.overlay.notices import NoticeBoard
+from gradmesh.protocol.overlay.rejoining import RejoinRequest
 from gradmesh.protocol.overlay.replication import Replicator
 from gradmesh.protocol.overlay.timeouts import Timeouts
 from gradmesh.protocol.progress.completion import Completion
@@ -94,7 +95,7 @@ class Node:
         self.discovery = Discovery(index, membership, links)
         self.notices = NoticeBoard(index, signer)
         self.completion = Completion(job_log, store, files, self.notices, network, emit)
-        self._timeouts = Timeouts(network)
+        self._timeouts, self._rejoin = Timeouts(network), RejoinRequest(network)
         self._checker = SumChecker(index, signer, incarnation, links, emit)
         self.election = Election(
             index, incarnation, verifier, state.hard_state.certificate, network.link_timeout_seconds
@@ -271,6 +272,7 @@ class Node:
             router.subtree_mask,
             router.lagging_mask | self._training.is_lagging << self.index,
             router.silent_mask & ~self.roles.recent_mask,
+            router.rejoining_mask | self._rejoin.is_active << self.index,
         )
 
     def _create_context(self) -> RoundContext:
@@ -285,7 +287,7 @@ class Node:
             state.plan,
             state.clip_state,
             state.voter_mask & ~state.clip_state.barred_mask,
-            decode_mask(round_sum.contributors) if round_sum else 0,
+            decode_mask(round_sum.contributors) | decode_mask(round_sum.empty) if round_sum else 0,
         )
 
     def _handle_message(self, link: Link, message: Message, now: float) -> None:
@@ -465,6 +467,14 @@ class Node:
             pushed_at = scale_time(inbox, max(arrival.time, self.contributor.finished_at))
             pushed_at = math.inf if self.contributor.is_computing else pushed_at
             roles.watchdog.check_progress(pushed_at, inbox.context.present_mask, now)
+        is_absent = not inbox.context.contributor_mask >> self.index & 1
+        is_absent |= self._follower.is_fetching_base
+        timeout = self.settings.network.liveness_timeout_seconds
+        self._rejoin.update_state(
+            now,
+            is_absent=is_absent and roster.attacker_count > 0 and inbox.context.needs_totals,
+            is_able=self._training.can_answer_within(timeout),
+        )
         roles.watchdog.check_parent(self._log.head, inbox.context.present_mask, now)
         if self.waits.is_waiting:
             required_mask = decode_mask(self.waits.state.required)

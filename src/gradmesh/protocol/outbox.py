@@ -68,8 +68,15 @@ class Outbox:
         self, link: Link, roles: TermRoles, state: PeerState, subtree: Subtree, now: float
     ) -> None:
         if link is roles.router.parent:
-            connected, lagging, silent = map(encode_mask, subtree)
-            state = replace(state, subtree=connected, lagging=lagging, slow=silent, is_pulling=True)
+            connected, lagging, silent, rejoining = map(encode_mask, subtree)
+            state = replace(
+                state,
+                subtree=connected,
+                lagging=lagging,
+                slow=silent,
+                rejoining=rejoining,
+                is_pulling=True,
+            )
         elif link is self.replicator.source:
             state = replace(state, is_pulling=True)
         elif not link.state.is_pulling:

@@ -15,6 +15,9 @@ from gradmesh.protocol.wire.entries import CheckpointId, Entry, EntryId
 from gradmesh.protocol.wire.messages import CheckpointOffer, Entries
 from gradmesh.protocol.wire.records import Store
 
+# A worker on a narrow link gets a batch again from each new parent, until one has arrived whole.
+_MAX_BATCH_COUNT = 16
+
 
 def try_read_entries(store: Store, items: list[LogItem]) -> tuple[Entry, ...]:
     """Return nothing if one cannot be read. The caller then calls `check_discarded`."""
@@ -141,7 +144,9 @@ class Replicator:
         log, last_index = self._log, self._log.public_head.index
         items = [log.get_item(index + 1)]
         byte_count = items[0].byte_count
-        for item in map(log.get_item, range(index + 2, last_index + 1)):
+        for item in map(
+            log.get_item, range(index + 2, min(last_index, index + _MAX_BATCH_COUNT) + 1)
+        ):
             if (byte_count := byte_count + item.byte_count) >= MIN_CHUNK_BYTES:
                 break
             items.append(item)

@@ -27,6 +27,7 @@ class Router:
         subtree_mask: This worker, and all that push through it, or did in their latest term.
         lagging_mask: Those below it that are known to have no total in time.
         silent_mask: Those below it whose parents have had no push for a liveness timeout.
+        rejoining_mask: Those below it that ask for time to catch up.
         suspects: The workers that it takes as its parent only if there is no other.
         is_leading: Whether it is the root. It is False once the leader has resigned.
     """
@@ -60,7 +61,8 @@ class Router:
         self.parent: Link | None = None
         self.path: Path = None
         self.children: dict[int, Link] = {}
-        self.subtree_mask, self.lagging_mask, self.silent_mask = 1 << index, 0, 0
+        self.subtree_mask = 1 << index
+        self.lagging_mask = self.silent_mask = self.rejoining_mask = 0
 
     def update_routes(self, now: float) -> None:
         if self.is_leading:
@@ -72,7 +74,7 @@ class Router:
         elif not self._searched_peers:
             self._search_parents()
         self.children, self.subtree_mask = {}, 1 << self._index
-        self.lagging_mask = self.silent_mask = 0
+        self.lagging_mask = self.silent_mask = self.rejoining_mask = 0
         for link in self._links.live_links:
             if (
                 link.state.subtree
@@ -84,6 +86,7 @@ class Router:
                 self.children[link.peer] = link
                 self.subtree_mask |= (mask := decode_mask(link.state.subtree))
                 self.lagging_mask |= mask & decode_mask(link.state.lagging)
+                self.rejoining_mask |= mask & decode_mask(link.state.rejoining)
                 is_silent = now >= link.pushed_at + 2 * self._links.timeout_seconds
                 self.silent_mask |= mask if is_silent else mask & decode_mask(link.state.slow)
 

@@ -41,6 +41,9 @@ class Training:
         """Whether the learner has the state at the head, and no call in progress."""
         return self._replica.is_current and not self._contributor.is_computing
 
+    def can_answer_within(self, seconds: float) -> bool:
+        return not self.is_stalled and (self._contributor.expected_seconds or 0.0) < seconds
+
     def will_save_checkpoint(self, entry: EntryId) -> bool:
         return not self.is_stalled and self._replica.will_save_checkpoint(entry)
 

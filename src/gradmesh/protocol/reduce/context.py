@@ -16,7 +16,7 @@ class RoundContext:
 
     Attributes:
         present_mask: The voters of `head` that are not barred. Only they get roles in a new term.
-        contributor_mask: The workers in the sum of `head`, including those with a stale total.
+        contributor_mask: The workers in the sum of `head`, also with a stale total or no rows.
     """
 
     settings: ProtocolSettings

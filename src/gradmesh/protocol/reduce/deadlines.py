@@ -28,11 +28,13 @@ class Subtree(NamedTuple):
     Attributes:
         lagging_mask: Those that are known to have no total in time.
         silent_mask: Those that have missed a round, and not pushed for a liveness timeout.
+        rejoining_mask: Those that are absent from the steps, and ask for time to catch up.
     """
 
     connected_mask: int
     lagging_mask: int
     silent_mask: int
+    rejoining_mask: int
 
 
 def find_expected_workers(inbox: Inbox, subtree: Subtree) -> int:
@@ -132,6 +134,12 @@ class RoundDeadline:
 
     def find_deadline(self, subtree: Subtree, now: float) -> float:
         """Call it once a quorum has answered."""
+        inbox, deadline = self._inbox, self._find_straggler_deadline(subtree, now)
+        mask = subtree.rejoining_mask & inbox.context.roster.mask
+        is_rejoining = mask and mask & ~inbox.find_workers_with_totals()
+        return max(deadline, self._pace_deadline) if is_rejoining else deadline
+
+    def _find_straggler_deadline(self, subtree: Subtree, now: float) -> float:
         inbox, context = self._inbox, self._inbox.context
         missing_mask = find_expected_workers(inbox, subtree) & ~inbox.answered_mask
         if missing_mask.bit_count() > context.roster.attacker_count:

@@ -76,6 +76,7 @@ class PeerState(_Message, frozen=True, tag=0):
         reachable: The workers within 1, 2, ... hops, while the job waits.
         is_pulling: Whether it asks for the receiver's entries.
         missing_vectors: The digests in the receiver's messages of which it asks for a copy.
+        rejoining: The workers of `subtree` that ask for time to catch up.
     """
 
     term: Count
@@ -90,6 +91,7 @@ class PeerState(_Message, frozen=True, tag=0):
     reachable: Annotated[tuple[EncodedMask, ...], Meta(max_length=MAX_HOP_COUNT)] = ()
     is_pulling: bool = False
     missing_vectors: Annotated[tuple[Digest, ...], Meta(max_length=2 * MAX_WORKER_COUNT + 1)] = ()
+    rejoining: EncodedMask = b""
 
 
 class Amendments(_Message, frozen=True, tag=1):
