@@ -119,6 +119,11 @@ class TermRoles:
         return self.leader is not None and self.leader.closed_at < math.inf
 
     def start_round(self, context: RoundContext, now: float) -> None:
+        if vector := self.inbox.own_vector:
+            # This copy pays for TCP's slow start, which the next term would otherwise wait for.
+            for link in self.router.take_cold_links():
+                self._vectors.offer_copy(link, vector)
+                self._links.mark_due([link])
         self.inbox.start_round(context, now)
         self._avoid_barred_workers(context)
         if self.leader:

@@ -57,6 +57,7 @@ class Router:
         self._reroute_count = 0
         self._cosigners = roster.list_cosigners(term) if term else []
         self._upcoming_peers: list[int] = []
+        self._cold_links: list[Link] = []
         self.is_leading = False
         self.parent: Link | None = None
         self.path: Path = None
@@ -133,8 +134,22 @@ class Router:
         """Dial ahead. That link hides a handshake, and carries view changes if the leader fails."""
         self._upcoming_peers = self._plan_ancestors(next_term, present_mask)[:1]
         cosigners, parents = self._roster.list_cosigners(next_term), self._upcoming_peers
-        for peer in parents + self._list_role_peers(next_term, cosigners, parents):
-            self._links.request_probe(self._links.get_link(peer))
+        peers = parents + self._list_role_peers(next_term, cosigners, parents)
+        links = list(map(self._links.get_link, dict.fromkeys(peers)))
+        for link in links:
+            self._links.request_probe(link)
+        if self._roster.get_leader(next_term) == self._index:
+            links = [self._links.get_link(peer, is_dialed=False) for peer in cosigners]
+        members = self._roster.members
+        if self._has_large_vectors and self._index in members:
+            site, kept = members[self._index].site, self.list_kept_links()
+            self._cold_links = [k for k in links if members[k.peer].site != site and k not in kept]
+
+    def take_cold_links(self) -> list[Link]:
+        """Return the new connections to other sites that will carry vectors in the next term."""
+        links = [link for link in self._cold_links if link.heard_at > -math.inf]
+        self._cold_links = [link for link in self._cold_links if link not in links]
+        return links
 
     def list_kept_links(self) -> list[Link]:
         """Return the links whose failure this worker must notice."""
