@@ -51,6 +51,7 @@ def main():
     parser.add_argument("--round-trip-seconds", type=float, default=0.05)
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--jobs", type=int, default=2, help="Scenarios that run at once.")
+    parser.add_argument("--list-slow-rounds", action="store_true")
     parser.add_argument("--output-directory", type=Path, help="Keeps the jobs' files.")
     options = parser.parse_args()
     names = list(dict.fromkeys(["no_fault", *options.scenarios]))
@@ -74,6 +75,9 @@ def main():
                 f"{median:8.2f}{percentile:10.2f}{seconds.max():9.2f}  {named_workers}",
                 flush=True,
             )
+            if options.list_slow_rounds:
+                indexes = np.flatnonzero(seconds > 1.4 * median)
+                print(*(f"{index + 2}:{seconds[index]:.1f}" for index in indexes))
 
 
 if __name__ == "__main__":
