@@ -69,6 +69,29 @@ def test_later_steps_repay_a_debt_with_a_small_surplus():
     assert log.compute_shares() == pytest.approx([1] * 30, abs=1e-3)
 
 
+def test_repayments_shift_the_last_steps_less_than_an_outage():
+    log = JobLog(30, has_row_owners=True)
+    for indexes in ([1, 2], [3, 4], [5, 6]):
+        log.append_rounds(0 if log.plan.round else 750)
+        log.append_rounds(70, indexes)
+    log.append_round()
+    while log.plan.position < 1000:
+        surplus = sum(factor - 1 for factor in log.plan.weight_factors.values())
+        assert surplus < 3 + 1e-9 or log.plan.position < 950
+        log.append_round()
+    assert not log.finish_job().missing_workers
+
+
+def test_a_custom_model_under_churn_gets_steps_after_a_return_at_the_end():
+    log = JobLog(30)
+    for index in range(3):
+        log.append_rounds(1, [index])
+    log.append_rounds(957)
+    log.append_rounds(38, [7])
+    assert not log.ledger.is_strict and not log.finish_job().missing_workers
+    assert 10 < log.ledger.extension_rounds <= 38
+
+
 def test_a_job_with_early_stopping_repays_a_debt_soon():
     log = JobLog(30, has_row_owners=True, validation_rounds=20)
     log.append_rounds(300)

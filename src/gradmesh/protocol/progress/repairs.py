@@ -152,8 +152,10 @@ class RepairPlanner:
     def _find_position(self, is_claimant: Flags, tolerance: float) -> int:
         """Return the last position from which the schedule brings all within `tolerance`."""
         settings, model, accounts = self._settings, self._model, self._model.accounts
+        # A deficit only decays, so only a strict job pays for a margin.
+        max_deficit = tolerance if self._ledger.is_strict else WEIGHT_TOLERANCE
         deficit, recent_deficit = (
-            accounts[name].max(initial=0, where=is_claimant) / tolerance
+            accounts[name].max(initial=0, where=is_claimant) / max_deficit
             for name in ("deficit", "recent_deficit")
         )
         position = min(

@@ -1,5 +1,7 @@
 """Repays a debt with a larger weight in later steps. It costs no round, and suits any model."""
 
+import math
+
 import numpy as np
 from numpy.typing import NDArray
 
@@ -10,7 +12,12 @@ from gradmesh.protocol.progress.accounts import (
     find_decay_position,
     sum_weights,
 )
-from gradmesh.protocol.progress.schedule import compute_factor, find_position, sum_remaining_factors
+from gradmesh.protocol.progress.schedule import (
+    compute_factor,
+    find_position,
+    is_last_part,
+    sum_remaining_factors,
+)
 from gradmesh.protocol.progress.tables import Flags, Table
 from gradmesh.protocol.wire.settings import MAX_WEIGHT_FACTOR, ProtocolSettings
 
@@ -24,16 +31,18 @@ _REPAYMENT_MARGIN = 2
 class RepaymentPlanner:
     """A worker's *surplus* is its weight factor minus 1.
 
-    One above 1 must shift a step less than an outage does. A strict job ends all of them early
-    enough for a model that forgets quickly.
+    One above 1 must shift a step less than an outage does, as must all together in the last part.
+    A strict job ends them early enough for a model that forgets quickly.
     """
 
     def __init__(
         self, model: ModelProgress, workers: Table, settings: ProtocolSettings, *, is_strict: bool
     ) -> None:
         self._model, self._settings, self._is_member = model, settings, workers["is_member"]
-        is_present = workers["is_expected"] & (model.accounts["absent_count"] == 0)
-        weight = sum_weights(workers, self._is_member & is_present) or 1.0
+        self._is_present = (
+            self._is_member & workers["is_expected"] & (model.accounts["absent_count"] == 0)
+        )
+        weight = sum_weights(workers, self._is_present) or 1.0
         # The share that a schedule's factor of 1 gives.
         self._unit = model.peak_rate / weight
         self._debts: NDArray[np.float64] = model.accounts["debt"] / self._unit
@@ -54,9 +63,12 @@ class RepaymentPlanner:
         debts = self._debts * self._is_member / _SURPLUS_UNIT
         counts = np.ceil(_REPAYMENT_MARGIN * debts / max(remaining, factor))
         surpluses = _SURPLUS_UNIT * np.minimum(counts, debts // factor)
-        factors = 1 + np.minimum(surpluses, self._max_surpluses)
+        surpluses = np.minimum(surpluses, self._max_surpluses)
+        if is_last_part(settings, position):
+            fraction = math.fsum((surpluses * self._fractions)[self._is_present].tolist())
+            surpluses *= OUTAGE_FRACTION / max(OUTAGE_FRACTION, fraction)
         indexes = np.flatnonzero(surpluses)
-        return dict(zip(indexes.tolist(), factors[indexes].tolist(), strict=True))
+        return dict(zip(indexes.tolist(), (1 + surpluses[indexes]).tolist(), strict=True))
 
     def find_position(self, is_claimant: Flags, tolerance: float) -> int:
         """Return the last position from which all of these debts end within `tolerance`."""

@@ -147,11 +147,10 @@ def _check_weights(trial: Trial, result: _Result, is_repaid: bool, report: Histo
     has_progress = (
         not is_converged and (expected_weights - weights).max() * count <= _WEIGHT_TOLERANCE
     )
-    has_state = not trial.case.training or trial.case.training.optimizer != "sgd"
     if is_equal and (has_progress or error <= control_error + _WEIGHT_TOLERANCE):
         report.counts["results with equal weights that do not converge"] += 1
-    elif has_progress and has_state and len(result.model_steps) > len(control_result.model_steps):
-        # An extension trains all workers, and the optimizer's state distorts the repayment.
+    elif has_progress and len(result.model_steps) > len(control_result.model_steps):
+        # An extension trains all workers, and a repayment is exact only if nothing is forgotten.
         report.counts["results with each worker's fault-free progress"] += 1
     elif is_repaid and _compute_loss_ratio(model, expected, indexes) <= 1.02:
         report.counts["results with each worker's fault-free loss"] += 1
