@@ -1,6 +1,6 @@
 """The steps that lead to the result read each worker's minibatches in order, and skip none.
 
-A total starts at its worker's cursor, or repeats the minibatches that have advanced it there.
+A total starts at its worker's cursor, or repeats minibatches that end there.
 A worker may have computed those again, but only before it had the model that they led to.
 A restore returns the cursors to those of its checkpoint.
 """
@@ -16,7 +16,7 @@ from gradmesh.verification.history.report import HistoryReport
 class _AppliedTotal(NamedTuple):
     """`max_model_number` bounds that of the step's model. With overlap, no total has it."""
 
-    step_indexes: tuple[int, int]
+    cursor: int
     max_model_number: int
 
 
@@ -46,12 +46,11 @@ def _apply_totals(
     max_number = 1 + max((total.model_number for total in totals.values()), default=0)
     applied = {}
     for index, total in totals.items():
-        latest = latest_totals.get(index, _AppliedTotal((0, 0), 0))
-        step_indexes, cursor = (total.step_index, total.next_step_index), latest.step_indexes[1]
-        if step_indexes == latest.step_indexes and total.model_number <= latest.max_model_number:
+        cursor, max_repeated_number = latest_totals.get(index, _AppliedTotal(0, -1))
+        if total.next_step_index == cursor and total.model_number <= max_repeated_number:
             report.counts["repeated totals"] += 1
             continue
-        applied[index] = _AppliedTotal(step_indexes, max_number)
+        applied[index] = _AppliedTotal(total.next_step_index, max_number)
         report.counts["applied totals"] += 1
         if total.step_index != cursor:
             message = (
