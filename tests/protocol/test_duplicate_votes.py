@@ -10,13 +10,15 @@ from gradmesh.protocol.reduce.validity import list_current_votes, select_pushes
 from tests.protocol.parents import CONTEXT, create_push, sign_vote, verify_child
 
 
+@pytest.mark.parametrize("term", [0, CONTEXT.term])
 @pytest.mark.parametrize("step", [1, -1])
-def test_a_vote_counts_beside_an_earlier_abstention_of_its_worker(step):
+def test_a_total_counts_beside_an_earlier_vote_without_one(step, term):
     own, other, voted = (create_push(*item).envelopes[0] for item in [(1, 0), (2, 1), (3, 1)])
-    abstained = sign_vote(3, Vote(0, CONTEXT.head, 2))
+    abstained = sign_vote(3, Vote(term, CONTEXT.head, 2))
     push = Push(CONTEXT.head, (own, other, *(voted, abstained)[::step]))
     verify_child(push, 0)
-    assert list_current_votes(CONTEXT, [push]).keys() == {1, 2, 3}
+    votes = list_current_votes(CONTEXT, [push])
+    assert [index for index, vote in votes.items() if vote.total] == [1, 2, 3]
 
 
 @pytest.mark.parametrize(

@@ -20,6 +20,12 @@ def test_seed_passes(seed):
     assert report.passed, f"{report}\nreplay: python -m gradmesh.verification.fuzz {seed} --trace"
 
 
+@pytest.mark.parametrize("seed", [4_000_060, 4_000_269, 4_200_046, 4_400_035])
+def test_seed_with_the_paths_of_large_models_passes(seed):
+    report = check_seed(seed)
+    assert report.passed, f"{report}\nreplay: python -m gradmesh.verification.fuzz {seed} --trace"
+
+
 @pytest.mark.parametrize("name", list_case_names())
 def test_stored_case_passes(name):
     report = check_stored_case(name)

@@ -36,12 +36,12 @@ def is_usable_push(context: RoundContext, push: Push) -> bool:
 
 
 def list_current_votes(context: RoundContext, pushes: Sequence[Push]) -> dict[int, Vote]:
-    return {
-        index: vote
-        for push in pushes
-        for index, vote in push.listed_votes
-        if vote.head == context.head and vote.term == context.term
-    }
+    """Return the best one of a worker that has pushed through two parents."""
+    votes: dict[int, Vote] = {}
+    for index, vote in (item for push in pushes for item in push.listed_votes):
+        if vote.head == context.head and vote.term == context.term:
+            votes[index] = max(vote, votes[index], key=_rank_vote) if index in votes else vote
+    return votes
 
 
 def verify_push(push: Push, parent: int, context: RoundContext, signer: Signer) -> None:
