@@ -45,7 +45,7 @@ def main() -> None:
     parser.add_argument("--autocast", action="store_true", help="multiply matrices in bfloat16")
     parser.add_argument("--processes", type=int, default=1)
     parser.add_argument("--threads", type=int, default=1)
-    arguments = parser.parse_args()
+    arguments = parser.parse_intermixed_args()
     grid = dict(item.split("=") for item in arguments.grid)
     combinations = product(*(values.split(",") for values in grid.values()))
     overrides = [dict(zip(grid, values, strict=True)) for values in combinations]
