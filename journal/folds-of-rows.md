@@ -21,8 +21,18 @@ faster than the simulator. On the two attacks that I compared, it gave 25.7% and
 
 Times are CPU time on one core of a machine with a load of twice its cores, three runs each. A small model's clip takes as long as before: 5.7 ms for 24 pushes of 10,000 values.
 For 40M dense values, 8 pushes take 460 to 510 ms instead of 660 to 720.
-An average has 186 kB, a tenth of a push. The clip costs about 2 ns a value there, in five passes over a chunk that is in the cache. Sums in 16 lanes instead of 8 gained
-20% on matrices and lost as much on narrow rows, so they were not kept.
+An average has 186 kB, a tenth of a push.
+
+On real machines, a dense 40M sum still took 1.0 s, most of it in the clip: five passes over each chunk, called from Python, on one thread.
+
+| Later change, 8 dense 40M pushes | Without | With |
+|---|---|---|
+| One kernel decodes, multiplies and folds each row in the first-level cache | 460 to 510 ms of CPU | 360 to 420 ms |
+| The model has 8 bits again. Its 4 bits took longer to decode in every round, to save bytes in one of 32. The reference calibration has 1.8 MB | 1.19 and 1.24 ns a value | 0.97 and 1.04 ns |
+| A worker does not copy its model for a calibration | 364 ms | 230 to 240 ms |
+
+That kernel runs without the GIL, so up to four threads each fold a push. My cores were too busy to measure their gain.
+Sums in 16 lanes instead of 8 gained 20% on matrices and lost as much on narrow rows, so they were not kept. A sample of rows was rejected on paper: a push can be concentrated in the others.
 
 ## A simpler clip failed
 

@@ -3,17 +3,9 @@
 import numpy as np
 import pytest
 
-from gradmesh.kernels.folds import (
-    BAND_COUNT,
-    RowMap,
-    compute_band_products,
-    decode_range,
-    find_basis,
-    fold_rows,
-    multiply_pair,
-    separate_last_band,
-)
-from gradmesh.kernels.shares import FIXED_POINT_SCALE, decode_share, encode_share
+from gradmesh.kernels import folds
+from gradmesh.kernels.folds import RowMap, compute_band_products, find_basis, fold_rows, fold_share
+from gradmesh.kernels.shares import FIXED_POINT_SCALE, Blocks, decode_share, encode_share
 
 SIZE = 1000
 
@@ -22,30 +14,36 @@ def draw_floats(*shape):
     return np.random.default_rng(shape).standard_normal(shape, np.float32)
 
 
-@pytest.mark.parametrize("bits", [4, 8, 16, 32, 64])
-@pytest.mark.parametrize(("start", "count"), [(0, 1), (61, 35), (3, 997)])
-def test_a_range_has_the_values_of_the_share(bits, start, count):
-    share, output = encode_share(draw_floats(SIZE), bits), np.empty(count, np.float32)
-    decode_range(output, share, SIZE, start)
-    expected = decode_share(share, SIZE)[start : start + count] / FIXED_POINT_SCALE
-    np.testing.assert_allclose(output, expected, rtol=1e-6)
-
-
-@pytest.mark.parametrize("width", [1, 4, 16, 37])
-def test_a_fold_adds_each_scaled_row_with_a_sign(width):
-    values, scales, indexes = draw_floats(SIZE, width), draw_floats(SIZE), 7 * np.arange(SIZE)
-    signs, fold = np.zeros((SIZE, 1), np.float32), np.zeros((10, width), np.float32)
-    unfolded = RowMap(indexes, np.arange(SIZE), np.ones_like(scales))
-    fold_rows(signs, np.zeros(BAND_COUNT), signs + 1, unfolded)
-    energies, scaled = np.zeros(BAND_COUNT), values * scales[:, None]
+@pytest.mark.parametrize("bits", [4, 8, 16, 64])
+@pytest.mark.parametrize("width", [1, 4, 16, 37, 2500])
+def test_a_fold_adds_each_scaled_row_of_a_share_with_a_sign(bits, width):
+    part, count = range(61, 9000), -(-8939 // width)
+    shares = [Blocks(encode_share(values, bits), 9003) for values in draw_floats(2, 9003)]
+    values, model = np.zeros((2, count, width), np.float32)
+    for matrix, blocks in zip((values, model), shares, strict=True):
+        matrix.ravel()[: len(part)] = decode_share(blocks.share, 9003)[part] / FIXED_POINT_SCALE
+    rows = RowMap(7 * np.arange(count), np.arange(count) % 3, draw_floats(count))
+    signs, (fold, other, expected) = (
+        np.zeros((count, 1), np.float32),
+        np.zeros((3, 3, width), np.float32),
+    )
+    fold_rows(signs, RowMap(rows.indexes, np.arange(count), signs.ravel() + 1), signs + 1)
     basis = find_basis(values.reshape(1, -1), width) if width > 4 else None
-    fold_rows(fold, energies, values, RowMap(indexes, indexes % 10, scales), basis)
-    expected = np.zeros((10, width))
-    np.add.at(expected, indexes % 10, scaled * signs)
-    np.testing.assert_allclose(fold, expected, atol=1e-4)
+
+    sums = fold_share(fold, rows, width, part, *shares, basis)
+
+    fold_rows(other, rows, values)
+    scaled = values * rows.scales[:, None]
+    np.add.at(expected, rows.targets, scaled * signs)
+    np.testing.assert_allclose([fold, other], [expected] * 2, atol=1e-3)
     bands = compute_band_products(scaled.reshape(1, -1), basis)[0, 0]
-    np.testing.assert_allclose(separate_last_band(energies), bands, rtol=1e-4)
-    assert set(signs.ravel()) == {-1, 1} and abs(signs.mean()) < 0.1
+    np.testing.assert_allclose(sums.energies, bands, atol=1e-4 * bands.sum())
+    np.testing.assert_allclose(sums[1:], [(values**2).sum(), (values * model).sum()], atol=0.05)
+    assert set(abs(signs.ravel())) == {1} and abs(signs.sum()) < 3 * count**0.5
+
+
+def test_threads_return_their_results_in_order():
+    assert folds.map_in_threads(str, 9, 2**30) == list("012345678")
 
 
 @pytest.mark.parametrize("width", [0, 37])
@@ -54,7 +52,6 @@ def test_the_bands_add_up_to_the_products(width):
     products = compute_band_products(rows, find_basis(rows, width) if width else None)
     expected = np.stack([rows * rows, rows * rows[-1]], axis=1).sum(axis=2)
     np.testing.assert_allclose(products.sum(axis=2), expected, atol=1e-3)
-    np.testing.assert_allclose(multiply_pair(rows[0], rows[-1]), expected[0], atol=1e-3)
     assert products[:, 0].min() >= 0
 
 
@@ -71,16 +68,17 @@ def test_a_long_outlier_does_not_displace_the_common_direction(noise):
 
 
 def test_an_argument_that_exceeds_an_array_is_refused():
-    values, share = draw_floats(2, 4), encode_share(draw_floats(SIZE), 8)
-    rows, energies = RowMap(np.arange(2), np.arange(2), draw_floats(2)), np.zeros(BAND_COUNT)
+    values, blocks = draw_floats(2, 4), Blocks(encode_share(draw_floats(SIZE), 8), SIZE)
+    rows = RowMap(np.arange(2), np.arange(2), draw_floats(2))
     for call in (
-        lambda: decode_range(values, share, SIZE, SIZE - 7),
-        lambda: decode_range(values, share[:-1], SIZE, 0),
-        lambda: fold_rows(values[:1], energies, values, rows),
-        lambda: fold_rows(values, energies, values, rows._replace(targets=rows.targets - 1)),
-        lambda: fold_rows(values, energies, values[:1], rows),
-        lambda: fold_rows(values, energies, values, rows, values),
-        lambda: multiply_pair(values, values[0]),
+        lambda: fold_share(values, rows, 4, range(SIZE - 7, SIZE + 1), blocks),
+        lambda: fold_share(values, rows, 4, range(4), blocks),
+        lambda: fold_share(values, rows, 4, range(8), blocks._replace(share=blocks.share[:-1])),
+        lambda: fold_share(values, rows, 4, range(8), blocks, blocks._replace(size=7)),
+        lambda: fold_share(values, rows, 4, range(8), blocks, basis=values),
+        lambda: fold_rows(values[:1], rows, values),
+        lambda: fold_rows(values, rows._replace(targets=rows.targets - 1), values),
+        lambda: fold_rows(values, rows, values[:1]),
     ):
         with pytest.raises(ValueError, match=r"expected|does not encode"):
             call()

@@ -75,20 +75,34 @@ def multiply_matrices(
     /,
 ) -> None: ...
 def sum_squares(values: FloatVector, /) -> float: ...
-def decode_range(output: FloatVector, share: Buffer, size: int, start: int, /) -> None: ...
-def multiply_pair(values: FloatVector, other: FloatVector, /) -> tuple[float, float]: ...
 def find_basis(basis: FloatVector, matrices: FloatVector, count: int, /) -> None: ...
 def add_band_products(
     basis: FloatVector | None, matrices: FloatVector, sums: FloatVector, /
 ) -> None: ...
 def fold_rows(
     fold: FloatVector,
-    energies: FloatVector,
-    values: FloatVector,
+    sums: FloatVector,
     indexes: NDArray[np.int64],
     targets: NDArray[np.int64],
     scales: FloatVector,
     basis: FloatVector | None,
+    values: FloatVector,
     width: int,
+    /,
+) -> None: ...
+def fold_share(
+    fold: FloatVector,
+    sums: FloatVector,
+    indexes: NDArray[np.int64],
+    targets: NDArray[np.int64],
+    scales: FloatVector,
+    basis: FloatVector | None,
+    share: Buffer,
+    model_share: Buffer | None,
+    width: int,
+    start: int,
+    size: int,
+    share_size: int,
+    model_size: int,
     /,
 ) -> None: ...

@@ -5,17 +5,23 @@ preserves inner products. A matrix has one band for each of the `BASIS_SIZE` dir
 rows have the most energy, and a last one for all others. Without a basis, only the last is used.
 """
 
-from typing import NamedTuple
+import os
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from typing import NamedTuple, TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
 
-from gradmesh.arrays import Buffer
 from gradmesh.kernels import _native
+from gradmesh.kernels.shares import Blocks
 
 BASIS_SIZE = 4
 BAND_COUNT = BASIS_SIZE + 1
+# Below this size, a call is too short beside the waits for the GIL.
+_MIN_THREADED_SIZE, _MAX_THREAD_COUNT = 1 << 22, 4
 
+_Result = TypeVar("_Result")
 Floats = NDArray[np.float32]
 Doubles = NDArray[np.float64]
 Indexes = NDArray[np.int64]
@@ -29,24 +35,44 @@ class RowMap(NamedTuple):
     scales: Floats
 
 
-def decode_range(output: Floats, share: Buffer, size: int, start: int) -> None:
-    """Fill `output` with the values from `start` on, of a share that has `size`."""
-    _native.decode_range(output, share, size, start)
+class FoldSums(NamedTuple):
+    """The scaled rows' energy in each band, and the unscaled ones' products with two vectors."""
+
+    energies: Doubles
+    squared_length: float
+    model_product: float
 
 
-def fold_rows(
-    fold: Floats, products: Doubles, values: Floats, rows: RowMap, basis: Floats | None = None
-) -> None:
-    """Add the scaled rows of `values` to `fold`, and their energies to `products`.
-
-    `separate_last_band` turns the latter into those of the bands.
-    """
-    _native.fold_rows(fold, products, values, *rows, basis, values.shape[1])
+def fold_rows(fold: Floats, rows: RowMap, values: Floats) -> FoldSums:
+    """Add the scaled rows of `values` to `fold`. The model is `values` too."""
+    sums = np.zeros(BAND_COUNT + 2)
+    _native.fold_rows(fold, sums, *rows, None, values, values.shape[1])
+    return _split_sums(sums)
 
 
-def multiply_pair(values: Floats, other: Floats) -> tuple[float, float]:
-    """Return the products of `values` with themselves and with `other`."""
-    return _native.multiply_pair(values, other)
+def fold_share(
+    fold: Floats,
+    rows: RowMap,
+    width: int,
+    values: range,
+    blocks: Blocks,
+    model: Blocks | None = None,
+    basis: Floats | None = None,
+) -> FoldSums:
+    """As `fold_rows`, for the `values` of two shares, of which the last row may be shorter."""
+    sums, shares = np.zeros(BAND_COUNT + 2), (blocks.share, model.share if model else None)
+    sizes = values.start, len(values), blocks.size, (model or blocks).size
+    _native.fold_share(fold, sums, *rows, basis, *shares, width, *sizes)
+    return _split_sums(sums)
+
+
+def map_in_threads(function: Callable[[int], _Result], count: int, size: int) -> list[_Result]:
+    """Call `function` for each index below `count`. Each call passes over `size` values."""
+    thread_count = min(count, _MAX_THREAD_COUNT, len(os.sched_getaffinity(0)))
+    if thread_count < 2 or size < _MIN_THREADED_SIZE:
+        return list(map(function, range(count)))
+    with ThreadPoolExecutor(thread_count) as executor:
+        return list(executor.map(function, range(count)))
 
 
 def find_basis(matrices: Floats, width: int) -> Floats:
@@ -60,10 +86,14 @@ def compute_band_products(values: Floats, basis: Floats | None) -> Doubles:
     """Return each row's products with itself and with the last row, in the shape (row, 2, band)."""
     products = np.zeros((len(values), 2, BAND_COUNT))
     _native.add_band_products(basis, np.ascontiguousarray(values), products)
-    return separate_last_band(products)
+    return _separate_last_band(products)
 
 
-def separate_last_band(products: Doubles) -> Doubles:
+def _split_sums(sums: Doubles) -> FoldSums:
+    return FoldSums(_separate_last_band(sums[:BAND_COUNT]), *sums[BAND_COUNT:].tolist())
+
+
+def _separate_last_band(products: Doubles) -> Doubles:
     """The kernels store the product over all directions there."""
     products[..., -1] -= products[..., :-1].cumsum(axis=-1)[..., -1]
     return products

@@ -7,13 +7,17 @@
 #define BAND_COUNT (BASIS_SIZE + 1)
 #define BASIS_ITERATIONS 2
 #define SUM_LANES 8
+/* The energies in the bands, and the unscaled products with itself and with the model. */
+#define FOLD_SUM_COUNT (BAND_COUNT + 2)
+/* This many values of a push and of the model fit in the first-level cache. */
+#define FOLD_BUFFER_SIZE 2048
 /* A direction that keeps less of its squared length after orthogonalization is rounding noise. */
 #define MIN_INDEPENDENT_FRACTION 1e-10
 
 typedef float Lanes __attribute__((vector_size(SUM_LANES * sizeof(float)), aligned(1), may_alias));
 
 /* Store `size` values of `share` from `start` on, without the fixed-point scale. */
-KERNEL void decode_range(UnalignedFloat *output, Share share, ptrdiff_t start, ptrdiff_t size) {
+INLINE void decode_range(UnalignedFloat *output, Share share, ptrdiff_t start, ptrdiff_t size) {
     int bits = share.data[0];
     for (ptrdiff_t block = start / BLOCK_SIZE; block * BLOCK_SIZE < start + size; block++) {
         const void *data = share.data + 1 + share.block_count + block * BLOCK_SIZE * bits / 8;
@@ -41,6 +45,13 @@ KERNEL void decode_range(UnalignedFloat *output, Share share, ptrdiff_t start, p
     }
 }
 
+INLINE float add_lanes(const Lanes *lanes) {
+    Lanes sum = *lanes;
+    sum += (Lanes){sum[4], sum[5], sum[6], sum[7], sum[0], sum[1], sum[2], sum[3]};
+    sum += (Lanes){sum[2], sum[3], sum[0], sum[1], sum[6], sum[7], sum[4], sum[5]};
+    return sum[0] + sum[1];
+}
+
 /* Store the dot product of `vector` with each of `count` rows that are `stride` apart. */
 INLINE void multiply_rows(
     float *products, const UnalignedFloat *vector, ptrdiff_t size, const UnalignedFloat *rows,
@@ -55,10 +66,7 @@ INLINE void multiply_rows(
         }
     }
     for (int i = 0; i < count; i++) {
-        Lanes sum = sums[i];
-        sum += (Lanes){sum[4], sum[5], sum[6], sum[7], sum[0], sum[1], sum[2], sum[3]};
-        sum += (Lanes){sum[2], sum[3], sum[0], sum[1], sum[6], sum[7], sum[4], sum[5]};
-        float product = sum[0] + sum[1];
+        float product = add_lanes(&sums[i]);
         for (ptrdiff_t j = start; j < size; j++) product += vector[j] * rows[i * stride + j];
         products[i] = product;
     }
@@ -154,37 +162,83 @@ KERNEL void add_band_products(
     }
 }
 
-/* Store the products of `values` with themselves and with `other`. */
-KERNEL void multiply_pair(
-    float *products, const UnalignedFloat *values, const UnalignedFloat *other, ptrdiff_t size
-) {
-    multiply_rows(products, values, size, values, other - values, 2);
-}
-
-/* `count` rows of `width` values, each with its index in its tensor and its row in the fold. */
+/* `count` rows of `width` values, each with its index in its tensor and its row in `fold`. */
 typedef struct {
-    const UnalignedFloat *values, *scales;
+    UnalignedFloat *fold;
+    UnalignedDouble *sums;
+    const UnalignedFloat *scales, *basis;
     const UnalignedInt64 *indexes, *targets;
     ptrdiff_t count, width;
 } FoldedRows;
 
-/* Add each scaled row to its target, with the sign of its index. Add its energy to `energies`: along
- * each row of `basis`, which is optional, and in all directions. */
-KERNEL void fold_rows(
-    UnalignedFloat *fold, UnalignedDouble *energies, FoldedRows rows, const UnalignedFloat *basis
+/* Add row number `row` to its target, and store its products: with the first `basis_size` rows of
+ * the basis, then from `BASIS_SIZE` on with itself and with `model`. That is one pass. */
+INLINE void fold_row(
+    float *products, FoldedRows rows, ptrdiff_t row, const UnalignedFloat *values,
+    const UnalignedFloat *model, int basis_size
 ) {
-    double sums[BAND_COUNT] = {0};
-    for (ptrdiff_t row = 0, width = rows.width; row < rows.count; row++) {
-        uint64_t hash = (rows.indexes[row] + (uint64_t)1) * 0x9E3779B97F4A7C15;
-        hash = (hash ^ hash >> 30) * 0xBF58476D1CE4E5B9;
-        const UnalignedFloat *values = rows.values + row * width;
-        float scale = rows.scales[row] * (1 - (int)(hash >> 62 & 2)), products[BASIS_SIZE];
-        double square = (double)scale * scale;
-        add_multiple(fold + rows.targets[row] * width, values, scale, width);
-        sums[BASIS_SIZE] += square * multiply_vectors(values, values, width);
-        if (!basis) continue;
-        multiply_rows(products, values, width, basis, width, BASIS_SIZE);
-        for (int i = 0; i < BASIS_SIZE; i++) sums[i] += square * products[i] * products[i];
+    uint64_t hash = (rows.indexes[row] + (uint64_t)1) * 0x9E3779B97F4A7C15;
+    hash = (hash ^ hash >> 30) * 0xBF58476D1CE4E5B9;
+    float scale = rows.scales[row] * (1 - (int)(hash >> 62 & 2));
+    UnalignedFloat *target = rows.fold + rows.targets[row] * rows.width;
+    const UnalignedFloat *basis = rows.basis;
+    ptrdiff_t start = 0, width = rows.width;
+    if (width >= SUM_LANES) {
+        Lanes sums[BASIS_SIZE] = {{0}}, own = {0}, cross = {0};
+        for (; start + SUM_LANES <= width; start += SUM_LANES) {
+            Lanes lanes = *(const Lanes *)(values + start);
+            for (int i = 0; i < basis_size; i++) {
+                sums[i] += lanes * *(const Lanes *)(basis + i * width + start);
+            }
+            own += lanes * lanes;
+            cross += lanes * *(const Lanes *)(model + start);
+            *(Lanes *)(target + start) += scale * lanes;
+        }
+        for (int i = 0; i < basis_size; i++) products[i] = add_lanes(&sums[i]);
+        products[BASIS_SIZE] = add_lanes(&own), products[BAND_COUNT] = add_lanes(&cross);
     }
-    for (int i = 0; i < BAND_COUNT; i++) energies[i] += sums[i];
+    for (int count = width % SUM_LANES; count; count--, start++) {
+        float value = values[start];
+        for (int i = 0; i < basis_size; i++) products[i] += value * basis[i * width + start];
+        products[BASIS_SIZE] += value * value, products[BAND_COUNT] += value * model[start];
+        target[start] += scale * value;
+    }
+}
+
+/* Fold the rows in `range`, which `values` and `model` begin with. */
+KERNEL void fold_rows(
+    FoldedRows rows, Range range, const UnalignedFloat *values, const UnalignedFloat *model
+) {
+    double sums[FOLD_SUM_COUNT] = {0};
+    FOR_EACH_INDEX(row, range) {
+        float products[BAND_COUNT + 1] = {0};
+        double square = (double)rows.scales[row] * rows.scales[row];
+        if (rows.basis) {
+            fold_row(products, rows, row, values, model, BASIS_SIZE);
+            for (int i = 0; i < BASIS_SIZE; i++) sums[i] += square * products[i] * products[i];
+        } else {
+            fold_row(products, rows, row, values, model, 0);
+        }
+        sums[BASIS_SIZE] += square * products[BASIS_SIZE];
+        sums[BAND_COUNT] += products[BASIS_SIZE], sums[BAND_COUNT + 1] += products[BAND_COUNT];
+        values += rows.width, model += rows.width;
+    }
+    for (int i = 0; i < FOLD_SUM_COUNT; i++) rows.sums[i] += sums[i];
+}
+
+INLINE ptrdiff_t count_buffered_rows(ptrdiff_t width) { return MAX(1, FOLD_BUFFER_SIZE / width); }
+
+/* Fold `size` values of `share` from `start` on. `model` is optional. `buffer` is zero on entry, and
+ * has room for the buffered rows of both. */
+KERNEL void fold_share(
+    FoldedRows rows, Share share, Share model, ptrdiff_t start, ptrdiff_t size, float *buffer
+) {
+    ptrdiff_t step = count_buffered_rows(rows.width), capacity = step * rows.width;
+    for (ptrdiff_t row = 0; row < rows.count; row += step) {
+        ptrdiff_t offset = row * rows.width, count = MIN(capacity, size - offset);
+        decode_range(buffer, share, start + offset, count);
+        memset(buffer + count, 0, (capacity - count) * sizeof(float));
+        if (model.data) decode_range(buffer + capacity, model, start + offset, count);
+        fold_rows(rows, (Range){row, MIN(row + step, rows.count)}, buffer, buffer + capacity);
+    }
 }

@@ -329,16 +329,6 @@ BIND(multiply_matrices, "Fnfnfn") {
     Py_RETURN_NONE;
 }
 
-BIND(decode_range, "Fbnn") {
-    Vector output = vectors[0];
-    double size = numbers[0], start = numbers[1];
-    REQUIRE(output.item_bytes == 4 && start >= 0 && start + output.size <= size);
-    Share share = create_share(vectors[1], size, BLOCK_SIZE, (Vector){0});
-    if (!share.data) return NULL;
-    RUN(output.size, decode_range((void *)output.data, share, start, output.size));
-    Py_RETURN_NONE;
-}
-
 /* Its count is 0 unless `values` has `count` matrices, whose rows fit the optional `basis`. */
 static MatrixStack create_stack(Vector basis, Vector values, ptrdiff_t count) {
     ptrdiff_t width = basis.data ? basis.size / (2 * BASIS_SIZE) : 1;
@@ -363,32 +353,48 @@ BIND(add_band_products, "ffF") {
     Py_RETURN_NONE;
 }
 
-BIND(fold_rows, "FFfiiffn") {
-    Vector fold = vectors[0], energies = vectors[1], values = vectors[2];
-    Vector indexes = vectors[3], targets = vectors[4], scales = vectors[5], basis = vectors[6];
-    REQUIRE(numbers[0] >= 1 && numbers[0] < 0x1p48);
+/* Parse the fold, the sums, the indexes, targets and scales of the rows, and the optional basis.
+ * The result's `sums` is NULL unless they fit. */
+static FoldedRows create_folded_rows(const Vector *vectors, double width) {
+    Vector fold = vectors[0], sums = vectors[1], indexes = vectors[2], targets = vectors[3];
+    Vector scales = vectors[4], basis = vectors[5];
+    bool is_valid = width >= 1 && width < 0x1p32 && fold.item_bytes == 4 && scales.item_bytes == 4 &&
+                    sums.item_bytes == 8 && sums.size == FOLD_SUM_COUNT &&
+                    indexes.size == scales.size && targets.size == scales.size &&
+                    (!basis.data || basis.size == 2 * BASIS_SIZE * width);
+    if (!is_valid) return (FoldedRows){0};
     FoldedRows rows = {
-        (void *)values.data, (void *)scales.data, (void *)indexes.data, (void *)targets.data,
-        scales.size, numbers[0]
+        (void *)fold.data, (void *)sums.data, (void *)scales.data, (void *)basis.data,
+        (void *)indexes.data, (void *)targets.data, scales.size, width
     };
-    REQUIRE(fold.item_bytes == 4 && values.item_bytes == 4 && scales.item_bytes == 4);
-    REQUIRE(energies.item_bytes == 8 && energies.size == BAND_COUNT);
-    REQUIRE(!basis.data || basis.size == 2 * BASIS_SIZE * rows.width);
-    REQUIRE(indexes.size == rows.count && targets.size == rows.count);
-    REQUIRE(values.size / rows.width == rows.count);
     for (ptrdiff_t row = 0, count = fold.size / rows.width; row < rows.count; row++) {
-        REQUIRE(rows.targets[row] >= 0 && rows.targets[row] < count);
+        if (rows.targets[row] < 0 || rows.targets[row] >= count) return (FoldedRows){0};
     }
-    RUN(values.size, fold_rows((void *)fold.data, (void *)energies.data, rows, (void *)basis.data));
+    return rows;
+}
+
+BIND(fold_rows, "FFiifffn") {
+    FoldedRows rows = create_folded_rows(vectors, numbers[0]);
+    Vector values = vectors[6];
+    REQUIRE(rows.sums && values.item_bytes == 4 && values.size / rows.width == rows.count);
+    const UnalignedFloat *data = (void *)values.data;
+    RUN(values.size, fold_rows(rows, (Range){0, rows.count}, data, data));
     Py_RETURN_NONE;
 }
 
-BIND(multiply_pair, "ff") {
-    float products[2];
-    REQUIRE(vectors[0].item_bytes == 4 && vectors[1].item_bytes == 4);
-    REQUIRE(vectors[0].size == vectors[1].size);
-    multiply_pair(products, (void *)vectors[0].data, (void *)vectors[1].data, vectors[0].size);
-    return Py_BuildValue("dd", products[0], products[1]);
+BIND(fold_share, "FFiiffbbnnnnn") {
+    FoldedRows rows = create_folded_rows(vectors, numbers[0]);
+    double start = numbers[1], size = numbers[2];
+    REQUIRE(rows.sums && start >= 0 && size >= 0 && start + size <= MIN(numbers[3], numbers[4]));
+    REQUIRE(size == floor(size) && rows.count == ceil(size / rows.width));
+    Share share = create_share(vectors[6], numbers[3], BLOCK_SIZE, (Vector){0}), model = {0};
+    if (vectors[7].data) model = create_share(vectors[7], numbers[4], BLOCK_SIZE, (Vector){0});
+    if (PyErr_Occurred()) return NULL;
+    float *buffer = PyMem_Calloc(2 * count_buffered_rows(rows.width) * rows.width, sizeof(float));
+    if (!buffer) return PyErr_NoMemory();
+    RUN(size, fold_share(rows, share, model, start, size, buffer));
+    PyMem_Free(buffer);
+    Py_RETURN_NONE;
 }
 
 BIND(sum_squares, "f") {
@@ -423,9 +429,8 @@ static PyMethodDef methods[] = {
     METHOD(split_rows),
     METHOD(multiply_matrices),
     METHOD(sum_squares),
-    METHOD(decode_range),
     METHOD(fold_rows),
-    METHOD(multiply_pair),
+    METHOD(fold_share),
     METHOD(find_basis),
     METHOD(add_band_products),
     {NULL},

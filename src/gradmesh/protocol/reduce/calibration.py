@@ -15,12 +15,13 @@ import numpy as np
 
 from gradmesh.arrays import Buffer, FloatVector
 from gradmesh.kernels.matrices import sum_squares
+from gradmesh.kernels.vectors import compute_magnitude
 from gradmesh.protocol.reduce.blocks import (
-    MIN_LARGE_SIZE,
     check_share,
     decode_mean,
     encode_parts,
     encode_vector,
+    list_push_bits,
     sketch_vector,
 )
 from gradmesh.protocol.reduce.clipping import ClipInput, compute_clip, create_clip_input
@@ -30,10 +31,11 @@ from gradmesh.protocol.reduce.folding import Fold, fold_vectors
 from gradmesh.protocol.reduce.metric import compute_medians
 from gradmesh.protocol.wire.learning import Gradient
 from gradmesh.protocol.wire.pushes import Push
-from gradmesh.protocol.wire.settings import MAX_GRADIENT_VALUE
+from gradmesh.protocol.wire.settings import MAX_GRADIENT_VALUE, TrackingConfig
+from gradmesh.protocol.wire.signatures import compute_digest
 from gradmesh.protocol.wire.vectors import Calibration, Vector
 
-_FOLD_BITS = 16
+_FOLD_BITS, _MODEL_BITS = 16, 8
 # A new model changes fastest, so the interval doubles from the first value to the second.
 _MIN_INTERVAL_ROUNDS, _MAX_INTERVAL_ROUNDS = 4, 32
 
@@ -53,20 +55,23 @@ def create_calibration(
     """`gradient` is that for the label 0. An infinite or huge value of `model` counts as 0."""
     assert gradient.values is not None
     layout, tables = get_fold_layout(context), context.layout.tables
-    bits = [_FOLD_BITS] * (1 + len(tables))
+    bits = list_push_bits(TrackingConfig(), context.layout)
     encoded = encode_parts(gradient.values, gradient.tables, context.layout, bits)
     (fold,) = fold_vectors([encoded], [None], layout)
-    parts = [model[part].copy() for part in context.layout.dense_slices]
-    for values, part in zip(parts, context.layout.dense_slices, strict=True):
-        for buffer in gradient.buffer_slices:
-            values[max(0, buffer.start - part.start) : max(0, buffer.stop - part.start)] = 0
+    if gradient.buffer_slices:
+        model = model.copy()
+        for part in gradient.buffer_slices:
+            model[part] = 0
+    parts = [model[part] for part in context.layout.dense_slices]
     for segment in (part.segment for part in layout.parts):
         if segment.table_number is not None:
             parts.append(tables[segment.table_number].view_rows(model)[segment.frequent_rows])
-    values = np.concatenate(parts, axis=None)
-    values[~(np.abs(values) < MAX_GRADIENT_VALUE)] = 0
+    values = np.concatenate(parts, axis=None) if tables else model
+    if not compute_magnitude(values) < MAX_GRADIENT_VALUE:
+        values = np.where(np.abs(values) < MAX_GRADIENT_VALUE, values, 0)
     vector = encode_vector(fold.values, _FOLD_BITS)
-    return Calibration(float(gradient.weight), vector.share, vector.shift, _encode_model(values))
+    model_share = encode_vector(values, _MODEL_BITS).share
+    return Calibration(float(gradient.weight), vector.share, vector.shift, model_share)
 
 
 def check_calibration(calibration: Calibration, max_weight: float, layout: FoldLayout) -> None:
@@ -74,7 +79,7 @@ def check_calibration(calibration: Calibration, max_weight: float, layout: FoldL
         raise ValueError(f"a calibration has the weight {calibration.weight:g} of {max_weight:g}")
     for share, size, bits in (
         (calibration.share, layout.size, _FOLD_BITS),
-        (calibration.model_share, layout.model_size, _select_model_bits(layout.model_size)),
+        (calibration.model_share, layout.model_size, _MODEL_BITS),
     ):
         check_share(share, size, (bits,))
         sketch_vector(Vector(share), size)
@@ -137,25 +142,17 @@ def _decode_gradient(calibration: Calibration, layout: FoldLayout) -> FloatVecto
 
 def _merge_models(parts: Sequence[Calibration], layout: FoldLayout) -> Buffer:
     """Return their mean, with each scaled to the median length. Usually all are equal."""
-    weights: defaultdict[bytes, float] = defaultdict(float)
+    groups: defaultdict[bytes, list[Calibration]] = defaultdict(list)
     for part in parts:
-        weights[bytes(part.model_share)] += part.weight
-    if len(weights) == 1:
+        groups[compute_digest(part.model_share)].append(part)
+    if len(groups) == 1:
         return parts[0].model_share
-    size, total_weight = layout.model_size, math.fsum(weights.values())
-    lengths = [math.sqrt(sum_squares(decode_mean(Vector(s), 1, size, np.float32))) for s in weights]
-    (median,) = compute_medians(np.array([lengths]), np.array(list(weights.values()))).tolist()
+    size, vectors = layout.model_size, [Vector(group[0].model_share) for group in groups.values()]
+    weights = [math.fsum(part.weight for part in group) for group in groups.values()]
+    lengths = [math.sqrt(sum_squares(decode_mean(item, 1, size, np.float32))) for item in vectors]
+    (median,) = compute_medians(np.array([lengths]), np.array(weights)).tolist()
     model = np.zeros(size, np.float32)
-    for (share, weight), length in zip(weights.items(), lengths, strict=True):
-        factor = weight / total_weight * median / (length or 1)
-        model += factor * decode_mean(Vector(share), 1, size, np.float32)
-    return _encode_model(model)
-
-
-def _encode_model(values: FloatVector) -> Buffer:
-    return encode_vector(values, _select_model_bits(len(values))).share
-
-
-def _select_model_bits(size: int) -> int:
-    """The rounding errors of many values cancel in a product with a push."""
-    return 4 if size >= MIN_LARGE_SIZE else 8
+    for vector, weight, length in zip(vectors, weights, lengths, strict=True):
+        factor = weight / math.fsum(weights) * median / (length or 1)
+        model += factor * decode_mean(vector, 1, size, np.float32)
+    return encode_vector(model, _MODEL_BITS).share

@@ -19,8 +19,6 @@ from gradmesh.protocol.wire.settings import TensorProfile
 _FOLD_SIZE, _MIN_FOLD_ROWS = 1 << 13, 32
 # A tensor whose rows need no scale and no basis is folded in rows of this width.
 _UNIFORM_WIDTH = 32
-# This many values of a push and of the model fit in a core's cache.
-_CHUNK_SIZE = 1 << 15
 # Multiplies a worker's values in the rows that another shard owns. journal/clip-for-each-key.md
 _FOREIGN_ROW_SCALE = 4
 _NO_OWNER = -1
@@ -84,21 +82,13 @@ class Segment(NamedTuple):
         return OwnedRows(rows, None if owners is None else owners[ranks])
 
 
-class Chunk(NamedTuple):
-    """Whole rows of a dense segment, at `start` in the dense part."""
-
-    start: int
-    size: int
-    rows: OwnedRows
-
-
 class Part(NamedTuple):
-    """A segment at `offset` in the fold. A sparse table has no `chunks`."""
+    """A segment at `offset` in the fold. A sparse table has no `rows`."""
 
     segment: Segment
     offset: int
     group: int
-    chunks: list[Chunk]
+    rows: OwnedRows
 
 
 class Group(NamedTuple):
@@ -158,7 +148,9 @@ def _create_layout(
         (matrices if _is_matrix(tensor) else vectors).append(segment)
     parts, groups, offset = [], list[Group](), 0
     for rank, segment in enumerate(matrices + vectors):
-        parts.append(Part(segment, offset, min(rank, len(matrices)), _list_chunks(segment)))
+        row_count = -(-segment.size // segment.width) if segment.table_number is None else 0
+        rows = segment.map_rows(np.arange(row_count))
+        parts.append(Part(segment, offset, min(rank, len(matrices)), rows))
         start = groups.pop().values.start if rank > len(matrices) else offset
         offset += segment.fold_size
         groups.append(Group(slice(start, offset), segment.width * segment.has_basis))
@@ -185,16 +177,6 @@ def _create_segment(tensor: TensorProfile, start: int, owned_rows: Sequence[byte
     listed = OwnedRows(RowMap(indexes, targets, scales), owners if any(owned_rows) else None)
     shared_count = min(max_count, -(-size // width))
     return Segment(start, size, width, frequent, shared_count, listed, _has_basis(tensor))
-
-
-def _list_chunks(segment: Segment) -> list[Chunk]:
-    width, size = segment.width, segment.size if segment.table_number is None else 0
-    step, chunks = max(_MIN_FOLD_ROWS, _CHUNK_SIZE // width) * width, []
-    for offset in range(0, size, step):
-        stop = min(size, offset + step)
-        rows = segment.map_rows(np.arange(offset // width, -(-stop // width)))
-        chunks.append(Chunk(segment.start + offset, stop - offset, rows))
-    return chunks
 
 
 def _join_vectors(tensors: tuple[TensorProfile, ...]) -> tuple[TensorProfile, ...]:

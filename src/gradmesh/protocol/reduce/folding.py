@@ -1,5 +1,6 @@
 """Reduces vectors to their folds, at a cost in proportion to their bytes."""
 
+import math
 from collections.abc import Sequence
 from typing import NamedTuple
 
@@ -10,15 +11,18 @@ from gradmesh.kernels.folds import (
     BAND_COUNT,
     Doubles,
     Floats,
-    decode_range,
+    FoldSums,
+    RowMap,
+    compute_band_products,
     find_basis,
     fold_rows,
-    multiply_pair,
-    separate_last_band,
+    fold_share,
+    map_in_threads,
 )
+from gradmesh.kernels.shares import Blocks
 from gradmesh.protocol.reduce.blocks import decode_table
-from gradmesh.protocol.reduce.fold_layout import Chunk, FoldLayout, Segment
-from gradmesh.protocol.wire.vectors import Vector
+from gradmesh.protocol.reduce.fold_layout import FoldLayout, Part, Segment
+from gradmesh.protocol.wire.vectors import Rows, Vector
 
 # Above every honest value. Squares of this still have a sum in float32.
 _MAX_VALUE = 2.0**50
@@ -39,55 +43,6 @@ class Fold(NamedTuple):
     length: float
 
 
-class _Folder(NamedTuple):
-    """Each array that a method gets or returns has a row for each of `vectors`."""
-
-    vectors: Sequence[Vector]
-    workers: Sequence[int | None]
-    layout: FoldLayout
-    model_share: Buffer | None
-
-    def fold_chunks(
-        self,
-        folds: Floats,
-        energies: Doubles,
-        chunks: list[Chunk],
-        width: int,
-        basis: Floats | None,
-    ) -> Doubles:
-        """Return the unscaled products with itself and with the model."""
-        products = np.zeros((len(folds), 2))
-        for start, size, rows in chunks:
-            matrix = np.zeros((-(-size // width), width), np.float32)
-            values, model = matrix.ravel()[:size], self._decode_model(start, size)
-            for i, (vector, worker) in enumerate(zip(self.vectors, self.workers, strict=True)):
-                decode_range(values, vector.share, self.layout.dense_size, start)
-                products[i] += multiply_pair(values, model)
-                fold_rows(folds[i], energies[i], matrix, rows.scale_rows(worker), basis)
-        return products
-
-    def fold_table(
-        self, folds: Floats, energies: Doubles, segment: Segment, number: int
-    ) -> Doubles:
-        count, products = len(segment.frequent_rows), np.zeros((len(folds), 2))
-        model = self._decode_model(segment.start, count * segment.width).reshape(-1, segment.width)
-        for i, (vector, worker) in enumerate(zip(self.vectors, self.workers, strict=True)):
-            indexes, values = decode_table(vector.tables[number], 0, 1, np.float32)
-            matrix = values.astype(np.float32, copy=False)
-            rows = segment.map_rows(indexes).scale_rows(worker)
-            fold_rows(folds[i], energies[i], matrix, rows)
-            (frequent,) = (rows.targets < count).nonzero()
-            _, model_product = multiply_pair(matrix[frequent], model[rows.targets[frequent]])
-            products[i] = multiply_pair(matrix, matrix)[0], model_product
-        return products
-
-    def _decode_model(self, start: int, size: int) -> Floats:
-        model = np.zeros(size, np.float32)
-        if self.model_share:
-            decode_range(model, self.model_share, self.layout.model_size, start)
-        return model
-
-
 def fold_vectors(
     vectors: Sequence[Vector],
     workers: Sequence[int | None],
@@ -95,24 +50,75 @@ def fold_vectors(
     model_share: Buffer | None = None,
 ) -> list[Fold]:
     """For a vector that has a worker, the rows that other shards own count as longer."""
-    workers = [i if i is not None and i < layout.owner_count else None for i in workers]
-    folder, count = _Folder(vectors, workers, layout, model_share), len(vectors)
-    values, products = np.zeros((count, layout.size), np.float32), np.zeros((count, 2))
-    min_energies = np.zeros((count, len(layout.groups), BAND_COUNT))
-    for segment, offset, group, chunks in layout.parts:
-        folds, width, basis = values[:, offset : offset + segment.fold_size], segment.width, None
-        energies = np.zeros((count, BAND_COUNT))
-        if segment.has_basis and segment.is_lossy:
-            sample = np.zeros(folds.shape, np.float32)
-            folder.fold_chunks(sample, energies.copy(), chunks[:1], width, None)
-            basis = find_basis(sample, width)
-        if segment.table_number is None:
-            products += folder.fold_chunks(folds, energies, chunks, width, basis)
-        else:
-            products += folder.fold_table(folds, energies, segment, segment.table_number)
-        min_energies[:, group] += separate_last_band(energies) * segment.is_lossy
-    units = np.array([[2.0**vector.shift] for vector in vectors])
-    values = (values * units.astype(np.float32)).clip(-_MAX_VALUE, _MAX_VALUE)
-    growths, lengths = -products[:, 1] * units[:, 0], np.sqrt(products[:, 0]) * units[:, 0]
-    energies = min_energies.reshape(count, -1) * units * units
-    return list(map(Fold, values, growths.tolist(), energies, lengths.tolist()))
+    bases = [_estimate_basis(vectors, part, layout) for part in layout.parts]
+    model = Blocks(model_share, layout.model_size) if model_share else None
+
+    def fold_vector(index: int) -> Fold:
+        vector, worker = vectors[index], workers[index]
+        worker = worker if worker is not None and worker < layout.owner_count else None
+        values, blocks = np.zeros(layout.size, np.float32), Blocks(vector.share, layout.dense_size)
+        min_energies, squared_length, product = np.zeros((len(layout.groups), BAND_COUNT)), 0.0, 0.0
+        for (segment, offset, group, rows), basis in zip(layout.parts, bases, strict=True):
+            fold, part = (
+                values[offset : offset + segment.fold_size],
+                range(segment.start, segment.start + segment.size),
+            )
+            if segment.table_number is None:
+                sums = fold_share(
+                    fold, rows.scale_rows(worker), segment.width, part, blocks, model, basis
+                )
+            else:
+                sums = _fold_table(
+                    fold, vector.tables[segment.table_number], segment, worker, model
+                )
+            min_energies[group] += sums.energies * segment.is_lossy
+            squared_length += sums.squared_length
+            product += sums.model_product
+        unit = 2.0**vector.shift
+        values *= unit
+        values.clip(-_MAX_VALUE, _MAX_VALUE, out=values)
+        length = math.sqrt(squared_length) * unit
+        return Fold(values, -product * unit, min_energies.ravel() * unit**2, length)
+
+    return map_in_threads(fold_vector, len(vectors), layout.dense_size)
+
+
+def _estimate_basis(vectors: Sequence[Vector], part: Part, layout: FoldLayout) -> Floats | None:
+    """Return the directions of the first rows, for the energies of a matrix before folding."""
+    segment, count = part.segment, part.segment.shared_row_count
+    if not (segment.has_basis and segment.is_lossy):
+        return None
+    rows, values = (
+        RowMap._make(array[:count] for array in part.rows.rows),
+        range(segment.start, segment.start + count * segment.width),
+    )
+    samples = np.zeros((len(vectors), segment.fold_size), np.float32)
+    for sample, vector in zip(samples, vectors, strict=True):
+        fold_share(sample, rows, segment.width, values, Blocks(vector.share, layout.dense_size))
+    return find_basis(samples, segment.width)
+
+
+def _fold_table(
+    fold: Floats, table: Rows, segment: Segment, worker: int | None, model: Blocks | None
+) -> FoldSums:
+    indexes, values = decode_table(table, 0, 1, np.float32)
+    matrix, rows = (
+        values.astype(np.float32, copy=False),
+        segment.map_rows(indexes).scale_rows(worker),
+    )
+    sums, product = fold_rows(fold, rows, matrix), 0.0
+    if model and (count := len(segment.frequent_rows)):
+        # The fold has each frequent row with its sign and its scale, which this undoes.
+        frequent = segment.map_rows(segment.frequent_rows).scale_rows(worker)
+        frequent, size = (
+            frequent._replace(scales=np.reciprocal(frequent.scales)),
+            count * segment.width,
+        )
+        folded_model = np.zeros((count, segment.width), np.float32)
+        fold_share(
+            folded_model, frequent, segment.width, range(segment.start, segment.start + size), model
+        )
+        product = compute_band_products(np.stack([fold[:size], folded_model.ravel()]), None)[
+            0, 1, -1
+        ]
+    return sums._replace(model_product=float(product))

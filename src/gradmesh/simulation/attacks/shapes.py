@@ -90,7 +90,7 @@ def create_fold_map(context: RoundContext, worker: int) -> FoldMap:
         rows = segment.map_rows(np.arange(-(-size // width))).scale_rows(worker)
         indexes = indexes[:size]
         signed = np.zeros((len(rows.indexes), width), np.float32)
-        fold_rows(signed, np.zeros(BAND_COUNT), signed + 1, rows._replace(targets=rows.indexes))
+        fold_rows(signed, rows._replace(targets=rows.indexes), signed + 1)
         targets[indexes] = (offset + width * rows.targets[:, None] + np.arange(width)).ravel()[
             :size
         ]
