@@ -93,3 +93,20 @@ That is the only choice made on a measuring seed, and it favors the peer.
 - I expected overlap to cost under a fifth more rounds. A schedule of 80 steps needs rates at which a stale gradient is unstable. A longer one may suffer less.
 - DiLoCo's outer momentum hardly matters. Its outer rate for the table does: a mean over six sites divides the change of a site's own row by six.
 - gradmesh first ended worse than a constant score. It passes numeric columns in the order of their names, and the holdout had the file's order. The names are now sorted.
+
+## Larger rounds, and a table that keeps its rate
+
+Tuning gradmesh's optimizer (row-optimizer.md) showed that a table should not follow the dense layers' decay. The peers gain as much from that, so they got
+`table_decay_fraction`. With an exchange that outweighs a batch, they also need `batch_count`. `reduced`, seed 0, target 0.1352, where `44 x 2` is 44 rounds of 2 batches:
+
+| Schedule | Method | Trials | Best loss |
+|---|---|---|---|
+| 72 x 1 | Adam; Muon | 1; 1 | 0.1349; 0.1361 |
+| 44 x 2 | Adam, with table rates of 0.025 to 0.05; Muon | 5; 2 | 0.1350; 0.1360 |
+| 28 x 4 | Adam; Muon | 2; 2 | 0.1404; 0.1380 |
+| 100 x 1, with overlap | Adam; Muon | 2; 1 | 0.1357; 0.1375 |
+
+On seeds 1 and 2, whose target is 0.0879, Adam at 44 x 2 ends at 0.0890 and 0.0883. gradmesh's defaults at 25 x 4, with row sampling, end at 0.0874 and 0.0877.
+The targets are still those of the first settings.
+
+At full size a trial takes 15 minutes of a core, so each schedule in row-optimizer.md had one setting, scaled from `reduced`. DiLoCo was not tuned again.

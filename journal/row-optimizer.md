@@ -77,7 +77,17 @@ The constant rate is best in one epoch, and fails over many. Held-out losses of 
 | **Sparse** | 0.5657 | 0.5537 | 0.4504 | 0.4355 | 0.2620 | 0.3026 |
 | Sparse, without the fall | 0.5743 | 0.5715 | 0.4519 | 0.4388 | 0.2621 | 0.3029 |
 
-Logistic regression with a sparse table is within 0.08% of the dense one from 256 rounds on, and 0.4% at 32.
+Logistic regression with a sparse table was within 0.08% of the dense one from 256 rounds on, and 0.4% at 32.
+
+Those runs had the dense table's factor for the width, which makes the rate up to 7 times that of the reference task. An independent test with 12 columns of 20,000 keys then
+ended 1.3% higher, because all columns correct the same residual. The factor is now 0.2, and a table with one value a key follows twice the decay. In lockstep, with 300 rounds:
+
+| Rate of the sparse table | Logistic, 12 columns | 1 column of equally frequent keys | MLP, 12 columns | MLP, 2 Zipf columns |
+|---|---|---|---|---|
+| Dense table | 0.2748 | 0.4902 | 0.2753 | 0.3376 |
+| First choice | 0.2778 | 0.4924 | 0.2782 | 0.3337 |
+| 0.3 times, and times the decay; the MLP at 0.5 times, which is about the choice | 0.2748 | 0.4904 | 0.2762 | 0.3352 |
+| 0.2 times, and times the decay; the MLP at 0.25 times | 0.2748 | 0.4918 | 0.2756 | 0.3404 |
 
 The penalty is implicit: a row is divided by `1 + rate * l2 * missed steps`. That has the right fixed point for any interval between uses, and the model never has pending changes.
 A row that is never used again would keep its weight, so each step also visits a fixed number of rows in turn.
@@ -99,6 +109,21 @@ A row that is never used again would keep its weight, so each step also visits a
 | 0.6 times the table's rate | 0.1393 |
 
 So overlap needs about half as many rounds again at 2 batches, and a fifth at 1 (0.1359 at 72 x 1). I expected a step ahead to help, and less momentum. Both hurt: the error is an oscillation, which they pass on.
+
+## At full size
+
+`reference`, seed 0, whose target is 0.1371. The last column is interpolated or extrapolated.
+
+| Optimizer | Schedule | Loss | Rounds to the target |
+|---|---|---|---|
+| Ours, with row sampling | 48 x 4 | 0.1379 | 55 |
+| The same at 1.7 times the rate, with momentum 0.8 | 48 x 4 | 0.1379 | |
+| Ours | 32 x 8 | 0.1366 | 29 |
+| Ours, with overlap | 100 x 2; 64 x 4 | 0.1378; 0.1368 | 113; 61 |
+| Adam and Adagrad | 90 x 2; 60 x 3 | 0.1379; 0.1381 | 104; 72 |
+| The same, with overlap | 100 x 2 | 0.1402 | 160 |
+
+Without overlap, both need 210 to 230 batches, and ours includes the tenth that the sampling costs. What SOAP adds is that 8 batches a round, or overlap, cost it almost no rows.
 
 ## The step
 
