@@ -122,8 +122,9 @@ So overlap needs about half as many rounds again at 2 batches, and a fifth at 1 
 | Ours, with overlap | 100 x 2; 64 x 4 | 0.1378; 0.1368 | 113; 61 |
 | Adam and Adagrad | 90 x 2; 60 x 3 | 0.1379; 0.1381 | 104; 72 |
 | The same, with overlap | 100 x 2 | 0.1402 | 160 |
+| Muon and Adagrad | 56 x 4 | 0.1379 | 65 |
 
-Without overlap, both need 210 to 230 batches, and ours includes the tenth that the sampling costs. What SOAP adds is that 8 batches a round, or overlap, cost it almost no rows.
+Without overlap, ours and Adam need 210 to 230 batches, and ours includes the tenth that the sampling costs. What SOAP adds is that 8 batches a round, or overlap, cost it almost no rows.
 
 ## The step
 
