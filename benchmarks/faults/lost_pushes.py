@@ -32,7 +32,8 @@ from gradmesh.simulation.simulator import Simulator
 from gradmesh.simulation.weight_test import QuadraticLearner, create_topology
 from gradmesh.training.config import TrainingConfig
 
-LOSS_RATE = 0.003
+# Only early losses cause a drift, so a small job needs as many in a round as a large one.
+LOST_PUSHES_PER_ROUND = 2.7
 # Below a hundredth of the drift of plain pushes on 900 workers, which is 2.6e-3.
 MAX_ERROR = 2e-5
 SAMPLE_ROUNDS = 5
@@ -106,14 +107,14 @@ def convert_pushes(packet, convert):
     )
 
 
-# The core, the loss rate and whether the defense is on. It would refuse every plain push, whose
-# checksum is not that of its entries.
+# The core, the pushes lost in a round and whether the defense is on. It would refuse every plain
+# push, whose checksum is not that of its entries.
 VARIANTS = {
-    "gradmesh, with losses": (CountingNode, LOSS_RATE, True),
-    "plain, with losses": (PlainNode, LOSS_RATE, False),
+    "gradmesh, with losses": (CountingNode, LOST_PUSHES_PER_ROUND, True),
+    "plain, with losses": (PlainNode, LOST_PUSHES_PER_ROUND, False),
     "plain, no losses": (PlainNode, 0.0, False),
     "gradmesh, no losses": (CountingNode, 0.0, True),
-    "undefended, with losses": (CountingNode, LOSS_RATE, False),
+    "undefended, with losses": (CountingNode, LOST_PUSHES_PER_ROUND, False),
 }
 
 
@@ -127,7 +128,8 @@ def list_pushes(packet):
 
 def run_variant(worker_count, round_count, name):
     """Return the error curve, the pushes lost in a second and whether the audit passed."""
-    node_type, loss_rate, is_defended = VARIANTS[name]
+    node_type, expected_loss_count, is_defended = VARIANTS[name]
+    loss_rate = expected_loss_count / worker_count
     node_type.push_counts.clear()
     PlainNode.leader_balances.clear()
     centers = np.random.default_rng(0).normal(1, 1, (worker_count, BLOCK_SIZE))
@@ -161,7 +163,8 @@ def save_plot(path, worker_count, results):
     for (name, (errors, *_)), style in zip(results.items(), "--::-", strict=True):
         axes.semilogy(SAMPLE_ROUNDS * np.arange(1, len(errors) + 1), errors, style, label=name)
     axes.set(
-        title=f"{worker_count} simulated workers, {LOSS_RATE:.1%} of messages lost",
+        title=f"{worker_count} simulated workers, "
+        f"{LOST_PUSHES_PER_ROUND / worker_count:.1%} of messages lost",
         xlabel="round",
         ylabel="relative distance of the model\nfrom the optimum",
     )
