@@ -97,7 +97,7 @@ Lockstep runs of `benchmarks.attacks --data rare`, 20 workers, logistic regressi
 | Before | -4.7% to -20% | 5.9% |
 | The radius is at least 8 mean positive rows, at their weight in the average, and one row may shrink the model | 0.0% to +0.5% | 2,177% |
 | That, and an average spans 16 positives | 0.0% to +1.2% | 78% |
-| **The same with 4 rows** | -3.3% to +1.3% | 13% |
+| The same with 4 rows | -3.3% to +1.3% | 13% |
 
 Without the allowance for shrinking, 32 rows left the rate up to 0.8% low and the lowest weight at 0.994, instead of 1.000.
 
@@ -108,4 +108,13 @@ The simulator then named 15 of 20 honest workers, with a lowest weight of 0.888.
 Two changes followed. A clipped positive no longer throttles the ordinary pushes after it, and a sum's floor grows with the root of its workers: 0.923. And the allowance for one row's growth
 has both signs, because a worker without a positive enlarges the model: 0.991, with nobody named. Before all of this, that job named 16, and its predicted rate was 21% low.
 
-The cost remains: attacks on such data do about three times the harm, and raised the predicted rate by up to 95%, against 33%. Two positives of one worker early in a term are still clipped.
+More seeds then put one attack above the stated bound. The cells are the worst of two Newton attacks on the MLP, in % of a constant prediction's loss, and logistic regression's rate without an attack.
+
+| Rows, growth of one | Seeds | Honest workers' mean | Worst honest worker | Predicted rate |
+|---|---|---|---|---|
+| Before | 21 to 23 | 4.7 | 14 | -8% to -20% |
+| 4, 32 | 21, 22 | 32 | 67 | -1.1%, -3.0% |
+| **3.5, 16** | 21 to 23 | 17 | 35 | -0.5% to -3.8% |
+| 3, 16 | 21 to 23 | 17 | 32 | -0.7% to -5.0% |
+
+The constants were chosen on those seeds. The cost remains: attacks on such data do about four times the harm, and can double the predicted rate. Two positives of one worker early in a term are still clipped.

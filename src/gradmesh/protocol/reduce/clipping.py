@@ -53,8 +53,8 @@ _SHRINKAGE_FACTOR = 5
 # The median average must have several positive rows, or it does not predict the length of the rest.
 _MIN_POSITIVE_COUNT = 16
 # Until it has, one such row may be this many times as long as the mean one, and it or its absence
-# may add this growth. With twice that length, attacks cost 6 times more. journal/rare-positives.md
-_ROW_LENGTH_FACTOR, _ROW_GROWTH = 4, 32
+# may add this growth. With 4 and 32, an attack exceeded the bound. journal/rare-positives.md
+_ROW_LENGTH_FACTOR, _ROW_GROWTH = 3.5, 16
 _TINY = 1e-100
 
 _WorkerValues = tuple[tuple[int, float], ...]
