@@ -2,7 +2,8 @@
 
 One job runs twice: without faults, and with SIGKILLs at random times, pauses, partitions, message
 faults and cut connections, while a client polls `gradmesh status`. The second run must pass the
-history checker and the exact audit, and come within 1% of the first run's held-out loss.
+history checker and the exact audit, and come within 1% of the first run's held-out loss. Its
+result may name a worker only for a cause that docs/guarantees.md gives.
 """
 
 import argparse
@@ -21,6 +22,8 @@ from functools import partial
 from pathlib import Path
 
 from gradmesh.client.run_directory import RunDirectory
+from gradmesh.client.states import read_durable_state
+from gradmesh.client.status import get_job_status
 from gradmesh.client.stop import send_signal
 from gradmesh.data.synthetic import generate_dataset
 from gradmesh.launcher.train import train_job
@@ -28,6 +31,7 @@ from gradmesh.verification.history.checker import check_history
 from gradmesh.verification.history.recorder import FileRecorder
 
 MAX_LOSS_RATIO = 1.01
+CRASH_LOOP_FAILURE_COUNT = 3
 # This part of the kills aims at a recent victim, which is then usually still recovering.
 REPEATED_VICTIM_RATE = 0.1
 KILL_INTERVAL_SECONDS = 0.02
@@ -148,12 +152,28 @@ def train_with_faults(pool, job_path, directory, workload, outcome):
     return training.result()
 
 
+def list_unexplained_workers(ledger, named_indexes):
+    """A worker that is back for the last step is named only if it cannot get its repair."""
+    workers, absent_counts = ledger.workers, ledger.model.accounts["absent_count"]
+    is_at_bound = ledger.repair_rounds >= workers["missed_count"].max()
+    return [
+        index
+        for index in named_indexes
+        if not is_at_bound
+        and (absent_counts[index] or workers["failure_count"][index] < CRASH_LOOP_FAILURE_COUNT)
+    ]
+
+
 def check_run(directory, workload, report, reference, outcome):
     history_directory = directory / "history"
     history = check_history([history_directory], expect_final=True)
     loss_ratio = report.metrics.log_loss / reference.metrics.log_loss
+    run, audit = RunDirectory(directory / "faulty-run"), report.audit
+    ledger = read_durable_state(run.get_state_directory(report.result_worker)).committed.ledger
+    unexplained = list_unexplained_workers(ledger, report.missing_workers)
     outcome.figures |= {
         **history.counts,
+        "named workers": len(report.missing_workers),
         "history bytes": sum(path.stat().st_size for path in history_directory.iterdir()),
         "repeated rounds": report.extension_rounds,
         "fault-free loss": round(reference.metrics.log_loss, 6),
@@ -163,10 +183,19 @@ def check_run(directory, workload, report, reference, outcome):
         f"fewer than {workload.kill_count} kills were delivered": (
             outcome.figures["random kills"] == workload.kill_count
         ),
-        f"the audit is not exact: {report.audit}": (
-            report.audit.passed and report.audit.relative_error == 0
+        f"the audit is not exact: {audit}": (
+            audit.relative_error == 0
+            and not audit.violations
+            and audit.missing_workers == report.missing_workers
+            and audit.passed == (not report.missing_workers)
         ),
-        f"workers {report.missing_workers} did not finish": not report.missing_workers,
+        "a worker did not finish": all(
+            worker.state == "finished" for worker in get_job_status(run.path).workers
+        ),
+        f"workers {unexplained} are named without a cause": not unexplained,
+        f"the repairs took {report.extension_rounds} rounds, above the longest absence": (
+            report.extension_rounds <= ledger.workers["missed_count"].max()
+        ),
         "the final models differ": report.has_consensus,
         f"the loss is {loss_ratio:.4f} times the fault-free loss": loss_ratio <= MAX_LOSS_RATIO,
     }

@@ -1,7 +1,7 @@
 """Writes, memory and restart time of a worker with the reference model of benchmarks/peers.
 
 Three `gradmesh worker` processes run the default optimizer. Their gradients are random, and have as
-many table rows together as those of 48 workers. Worker 0 is killed and started again repeatedly.
+many table rows together as those of 48 workers. Worker 0, or each, is killed and started again.
 """
 
 import argparse

@@ -24,9 +24,6 @@ from tests.protocol.slow_jobs import (
 
 TWENTY = create_topology([20])
 SHORT_TIMEOUTS = {"liveness_timeout_seconds": 0.2, "start_timeout_seconds": 0.5}
-ENDS_NAMED = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a failing worker gets no restore"
-)
 
 
 def get_position(simulator):
@@ -67,7 +64,7 @@ def run_with_flapping_worker(position):
     return simulator, index, time_ratio
 
 
-@pytest.mark.parametrize("position", [145, pytest.param(125, marks=ENDS_NAMED)])
+@pytest.mark.parametrize("position", [145, 125])
 def test_a_flapping_worker_does_not_double_the_time(position):
     simulator, _, time_ratio = run_with_flapping_worker(position)
     assert time_ratio < 2

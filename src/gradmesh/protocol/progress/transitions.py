@@ -173,9 +173,9 @@ class _TransitionBuilder:
         is_open = absent_counts[may_return].any() or ledger.expected_repair_rounds
         ledger.has_result = not (is_open or self._settings.validation_rounds)
         self._workers["backoff"] = 0
-        if ledger.expected_repair_rounds:
-            is_required = self._create_planner(may_return & (absent_counts > 0)).is_claimant
-            ledger.required = encode_mask(pack_mask(is_required))
+        # The result would name these, also if their return needs no repair.
+        is_required = may_return & (absent_counts > 0) & self._workers["is_expected"]
+        ledger.required = encode_mask(pack_mask(is_required))
 
     def _repair_absences(self, is_present: Flags) -> bool:
         """Return whether the round's sum is discarded."""
