@@ -9,7 +9,8 @@ import pytest
 import safetensors.numpy
 
 import gradmesh
-from gradmesh.client.states import read_durable_state
+from gradmesh.client.states import read_durable_state, read_state_directory
+from gradmesh.protocol import read_checkpoint
 from gradmesh.worker.event_log import read_event_messages
 from tests.compatibility.archives import TREE_RELEASES, extract_job, read_files
 from tests.workspace import TRAIN
@@ -90,6 +91,17 @@ def test_a_pending_rollback_returns_to_the_savepoint(workspace):
     # The stored job has no gradient of worker 3 from position 71 to position 343.
     [message] = read_event_messages(Path("run/workers/0"), "repeat")
     assert message.endswith("its position is 71") and report["extension_rounds"] == 343 - 71
+
+
+def test_a_savepoint_keeps_the_state_of_its_optimizer(workspace):
+    extract_job("absence_run", "0.5.0")
+
+    def read_step_count(store, state):
+        savepoint = state.head.plan.list_certified_checkpoints()[0]
+        [part] = read_checkpoint(store, savepoint).learner_state.optimizer_parts
+        return int.from_bytes(part[:8], "little")
+
+    assert read_state_directory(Path("run/workers/0"), read_step_count) == 71
 
 
 def test_a_run_that_stopped_during_a_rollback_repeats_only_the_rest(workspace):

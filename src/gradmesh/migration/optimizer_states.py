@@ -12,7 +12,7 @@ from gradmesh.protocol import LearnerState
 
 # Whether there is a saved state, two unused numbers, and the sizes of that one's two parts.
 _ROOT_HEADER = struct.Struct("<?23xQQ")
-# The item size and the length of the smoothed gradient, which precedes an optimizer's state.
+# The item size and the length of the smoothed gradient, which precedes the current state.
 _MEAN_HEADER = struct.Struct("<QQ")
 # The length of a bfloat16 array, and the bit pattern that was subtracted from its values.
 _ARRAY_HEADER = struct.Struct("<IH")
@@ -34,7 +34,7 @@ def split_root_state(
     view = memoryview(root_state)[_ROOT_HEADER.size :]
     saved_summary, view = bytes(view[:summary_size]), view[summary_size:]
     current = OptimizerState(summary, _remove_mean(view[state_size:]))
-    saved = OptimizerState(saved_summary, _remove_mean(view[:state_size]))
+    saved = OptimizerState(saved_summary, view[:state_size] or None)
     return current, saved if has_saved else current
 
 
