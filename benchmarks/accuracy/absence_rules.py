@@ -39,6 +39,8 @@ OUTAGES = {
     "site, 45-55%": (1 / 6, 0.45, 0.55),
     "site, 85-95%": (1 / 6, 0.85, 0.95),
 }
+# A worker that returns later than this before the end may be named.
+SETTLING_ROUNDS = 40
 RULES = ("leave out", "custom", "built-in")
 
 
@@ -179,8 +181,9 @@ def measure_job(seed, key_factor):
         trace = job.create_trace(name, seed)
         losses, last_round, named = job.train_model(trace, rule, order_seed)
         has_returned = trace[last_round - 1]
+        is_in_time = trace[last_round - SETTLING_ROUNDS : last_round].all(0)
         is_worse = (losses / expected_losses)[has_returned].max() > 1.02
-        results[name, rule] = is_worse, has_returned[named].any(), job.config.rounds / last_round
+        results[name, rule] = is_worse, is_in_time[named].any(), job.config.rounds / last_round
     return job.worker_count, results
 
 

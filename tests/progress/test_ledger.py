@@ -82,8 +82,9 @@ def test_repayments_shift_the_last_steps_less_than_an_outage():
     assert not log.finish_job().missing_workers
 
 
-def test_a_custom_model_under_churn_gets_steps_after_a_return_at_the_end():
-    log = JobLog(30)
+@pytest.mark.parametrize("has_row_owners", [False, True])
+def test_a_job_with_churn_takes_steps_after_a_return_at_the_end(has_row_owners):
+    log = JobLog(30, has_row_owners=has_row_owners)
     for index in range(3):
         log.append_rounds(1, [index])
     log.append_rounds(957)
@@ -96,7 +97,7 @@ def test_a_job_with_early_stopping_repays_a_debt_soon():
     log = JobLog(30, has_row_owners=True, validation_rounds=20)
     log.append_rounds(300)
     log.append_rounds(50, [7])
-    log.append_rounds(25)
+    log.append_rounds(40)
     assert not log.summarize_weights().missing_workers and not log.ledger.extension_rounds
 
 
@@ -143,27 +144,30 @@ def create_churn(worker_count, rounds, seed):
 @pytest.mark.parametrize("worker_count", [30, 90])
 def test_a_custom_model_keeps_its_shares_and_its_goodput_under_churn(worker_count):
     round_count = 0
-    for seed in range(5):
+    for seed in range(3):
         log, absences = (
-            JobLog(worker_count, 400, rate_factors=()),
-            create_churn(worker_count, 400, seed),
+            JobLog(worker_count, 1200, rate_factors=()),
+            create_churn(worker_count, 1200, seed),
         )
         while log.plan.needs_gradients:
             log.append_round(absent := absences[log.plan.round])
-        assert set(log.summarize_weights().missing_workers) <= set(absent)
+        late_workers = set().union(*absences[log.plan.round - 40 : log.plan.round])
+        assert set(log.summarize_weights().missing_workers) <= late_workers
         assert np.delete(log.compute_shares(), absent).min() >= 0.98
         round_count += log.plan.round
-    assert 5 * 400 / round_count >= 0.95
+    assert 3 * 1200 / round_count >= 0.95
 
 
 @pytest.mark.parametrize("worker_count", [30, 900])
-def test_steady_churn_repeats_nothing_and_names_only_absent_workers(worker_count):
-    log, down_count = JobLog(worker_count, has_row_owners=True), worker_count // 15
-    for round_number in range(1000):
-        offset = round_number * down_count // 70
-        absent = sorted((offset + index) % worker_count for index in range(down_count))
-        log.append_round(absent)
-    assert list(log.finish_job(absent).missing_workers) == absent and log.plan.round == 1000
+def test_steady_churn_repeats_little_and_names_only_workers_that_the_last_steps_lack(worker_count):
+    log, down_count, absences = JobLog(worker_count, has_row_owners=True), worker_count // 15, []
+    while log.plan.needs_gradients:
+        offset = log.plan.round * down_count // 70
+        absences.append({(offset + index) % worker_count for index in range(down_count)})
+        log.append_round(absences[-1])
+    missing_workers = set(log.summarize_weights().missing_workers)
+    assert set().union(*absences[-10:-1]) <= missing_workers <= set().union(*absences[-40:])
+    assert 1000 / log.plan.round >= 0.95
 
 
 def test_one_extension_serves_later_absences_too():

@@ -158,21 +158,15 @@ def record_step(
         accounts["clipped_rate"][index] += rate * (1 - clip_factor)
     if np.count_nonzero(is_contributing) < len(accounts):
         absent_weight = sum_weights(workers, is_absent & workers["is_member"])
-        weight = absent_weight + sum_weights(workers, is_contributing) or 1.0
-        fraction = absent_weight / weight
+        fraction = absent_weight / (absent_weight + sum_weights(workers, is_contributing) or 1.0)
         # The loss from a shift of the shared parameters grows with the square of that fraction.
         error = min(1.0, 2 * fraction * fraction) * (fraction > OUTAGE_FRACTION)
-        errors = is_absent * (1.0 if is_strict else error)
         accounts["initial_deficit"] += factor / memory * ~workers["is_expected"]
         accounts["debt"] += share * is_absent
         accounts["missed_count"] += is_absent
         accounts["missed_rate"] += rate * is_absent
-        accounts["deficit"] += factor / memory * errors
-        if not settings.has_row_owners:
-            # An unknown model may forget a worker at once. The weight test then has this loss.
-            own_errors = np.minimum(1, 2 * workers["objective_weight"] / weight)
-            errors = np.maximum(errors, is_absent * own_errors)
-        accounts["recent_deficit"] += recent_discount * errors
+        accounts["deficit"] += factor / memory * (1.0 if is_strict else error) * is_absent
+        accounts["recent_deficit"] += recent_discount * is_absent
     return ModelProgress(
         accounts.tobytes(),
         position=model.position + 1,

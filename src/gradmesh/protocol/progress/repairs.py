@@ -71,6 +71,13 @@ class RepairPlanner:
             is_counted = workers["is_member"] if self._is_last_round else self._is_present
             limit = min(limit, int(workers["missed_count"].max(initial=0, where=is_counted)))
         self._max_rounds = limit - ledger.repair_rounds
+        # Under churn, some worker has always just returned, so those repairs would not end.
+        settling_rounds = settings.rounds - find_decay_position(0, 1 / WEIGHT_TOLERANCE, settings)
+        self._repairs_late_returns = (
+            ledger.churn_count < _MIN_CHURN_COUNT
+            or ledger.repair_rounds + settling_rounds <= count_last_part_rounds(settings)
+            or not (workers["is_member"] & workers["is_expected"] & ~is_present).any()
+        )
         self._repayment = RepaymentPlanner(
             ledger.model, workers, settings, is_strict=ledger.is_strict
         )
@@ -158,6 +165,7 @@ class RepairPlanner:
             accounts[name].max(initial=0, where=is_claimant) / max_deficit
             for name in ("deficit", "recent_deficit")
         )
+        recent_deficit *= self._repairs_late_returns
         position = min(
             self._repayment.find_position(is_claimant, tolerance),
             find_decay_position(deficit, recent_deficit, settings),

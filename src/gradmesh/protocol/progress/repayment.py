@@ -32,7 +32,7 @@ class RepaymentPlanner:
     """A worker's *surplus* is its weight factor minus 1.
 
     One above 1 must shift a step less than an outage does, as must all together in the last part.
-    A strict job ends them early enough for a model that forgets quickly.
+    They end early enough for a model that converges quickly to return to the objective's optimum.
     """
 
     def __init__(
@@ -48,8 +48,8 @@ class RepaymentPlanner:
         self._debts: NDArray[np.float64] = model.accounts["debt"] / self._unit
         self._fractions = np.maximum(workers["objective_weight"] / weight, 1e-9)
         self._max_surpluses = (OUTAGE_FRACTION / self._fractions).clip(1, MAX_WEIGHT_FACTOR - 1)
-        ratio = is_strict / WEIGHT_TOLERANCE
-        self._end_position = find_decay_position(ratio, ratio, settings)
+        ratio = 1 / WEIGHT_TOLERANCE
+        self._end_position = find_decay_position(is_strict * ratio, ratio, settings)
 
     def plan_factors(self) -> dict[int, float]:
         """Return `RoundPlan.weight_factors`."""

@@ -20,6 +20,8 @@ _WEIGHT_TOLERANCE = 0.02
 _RECONNECTION_TIMEOUTS = 3
 # A job has churn after this many first absences of at most this fraction of the contributors.
 _CHURN_COUNT, _CHURN_FRACTION = 3, 0.1
+# It then names the workers that these last steps lack.
+_RECENT_STEP_COUNT = 40
 
 
 class _Step(NamedTuple):
@@ -197,6 +199,10 @@ def _check_named_workers(
     unexplained = named.difference(result.membership.list_added_workers())
     if is_at_bound:
         unexplained.difference_update(*(step.absent for step in result.model_steps))
+    elif _has_churn(result):
+        unexplained.difference_update(
+            *(step.absent for step in result.model_steps[-_RECENT_STEP_COUNT:])
+        )
     for time, _, _, indexes in reversed(trial.entries):
         if time <= last.time:
             unexplained -= indexes
