@@ -10,6 +10,7 @@ from gradmesh.verification.fuzz.__main__ import check_seeds
 from gradmesh.verification.fuzz.cases import create_case, create_control_case
 from gradmesh.verification.fuzz.checks import check_seed, check_trial
 from gradmesh.verification.fuzz.trial import Trial
+from gradmesh.verification.fuzz.weights import find_result
 from tests.protocol.cluster import assert_equal_weights, create_simulator, run_simulator
 from tests.verification.stored_cases import check_stored_case, list_case_names
 
@@ -33,10 +34,14 @@ def test_stored_case_passes(name):
 
 
 @pytest.mark.parametrize("seed", [1_000_169, 1_000_874])
-def test_an_amendment_at_the_start_restores_nothing_and_names_nobody(seed):
-    report = check_trial(Trial(create_control_case(create_case(seed))))
+def test_an_amendment_at_the_start_restores_nothing_and_names_no_timely_worker(seed):
+    report = check_trial(trial := Trial(create_control_case(create_case(seed))))
     assert report.passed and not report.counts["restores"], str(report)
-    assert not report.counts["results that name a worker"]
+    trained = find_result(trial).trained
+    for index in trained.missing_workers:
+        assert (
+            trained.added_workers[index] > 10 and trained.model[index] < 0.9 * trained.model.max()
+        )
 
 
 @pytest.mark.parametrize("seed", [1_000_499, 1_001_084, 1_001_143])

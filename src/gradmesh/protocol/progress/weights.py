@@ -103,14 +103,15 @@ def _compute_unclipped_weights(
     """Return each worker's exact share, or less if a model that forgets quickly would have less."""
     accounts = model.accounts
     missed_rates = accounts["missed_rate"] - model.extension_rate
+    # With momentum, a model oscillates after a change of members, and settles half as fast.
+    decay = math.sqrt(1 - RECENT_DISCOUNT)
     limits = [
         1 - _compute_debts(model),
         1 - missed_rates / (model.scheduled_rate or 1.0) + excused_fraction,
         1 - accounts["deficit"] * (accounts["absent_count"] == 0),
         1 - accounts["recent_deficit"],
         1 - accounts["initial_deficit"],
-        # With momentum, a model oscillates after a change of members, and settles half as fast.
-        1 - is_added * (1 - RECENT_DISCOUNT) ** (accounts["step_count"] / 2),
+        1 - is_added * (decay ** accounts["step_count"] - decay**model.step_count),
         (1 - RECENT_DISCOUNT) ** accounts["absent_count"],
         _compute_row_limits(accounts),
     ]
