@@ -117,4 +117,5 @@ More seeds then put one attack above the stated bound. The cells are the worst o
 | **3.5, 16** | 21 to 23 | 17 | 35 | -0.5% to -3.8% |
 | 3, 16 | 21 to 23 | 17 | 32 | -0.7% to -5.0% |
 
-The constants were chosen on those seeds. The cost remains: attacks on such data do about four times the harm, and can double the predicted rate. Two positives of one worker early in a term are still clipped.
+The constants were chosen on those seeds. On seed 24, in the simulator, the MLP's figures were 22 and 46, so the manual states 0.25 C for such data.
+A limit that admits an honest positive admits an attacker's push of that length. The cost remains: attacks on such data do about four times the harm, and can double the predicted rate. Two positives of one worker early in a term are still clipped.
