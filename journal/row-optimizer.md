@@ -110,6 +110,9 @@ A row that is never used again would keep its weight, so each step also visits a
 
 So overlap needs about half as many rounds again at 2 batches, and a fifth at 1 (0.1359 at 72 x 1). I expected a step ahead to help, and less momentum. Both hurt: the error is an oscillation, which they pass on.
 
+With all changes, 11 of the 15 cells of `benchmarks.accuracy.public_data --seed 3` were run again on real processes. They were 0.1% to 1.1% above central training, and at most 0.6 points
+above their earlier values. The MLP on adult had +1.9%, +0.5% and +0.7% in three runs on a loaded machine. In lockstep its best loss is 0.3191 now, and was 0.3192.
+
 ## At full size
 
 `reference`, seed 0, whose target is 0.1371. The last column is interpolated or extrapolated.
