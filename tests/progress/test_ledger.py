@@ -93,6 +93,14 @@ def test_a_job_with_churn_takes_steps_after_a_return_at_the_end(has_row_owners):
     assert 10 < log.ledger.extension_rounds <= 38
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the last 42 steps repay nothing")
+def test_a_short_job_keeps_its_goodput_under_churn():
+    log, absences = JobLog(90, 150, has_row_owners=True), create_churn(90, 150, 0)
+    while log.plan.needs_gradients:
+        log.append_round(absences[log.plan.round])
+    assert 150 / log.plan.round >= 0.95
+
+
 def test_a_job_with_early_stopping_repays_a_debt_soon():
     log = JobLog(30, has_row_owners=True, validation_rounds=20)
     log.append_rounds(300)
