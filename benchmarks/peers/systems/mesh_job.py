@@ -86,5 +86,8 @@ def run_service(worker: Worker) -> None:
             if worker.gradients_path.exists():
                 with suppress(gradmesh.GradmeshError):
                     report = msgspec.to_builtins(gradmesh.audit_job(kit))
+                    # Workers that have finished and exited count as missing.
+                    if find_events(worker, "finished") and report["verdict"] == "incomplete":
+                        continue
                     print(report["verdict"], file=file)
                     time.sleep(_AUDIT_INTERVAL_SECONDS)
