@@ -91,9 +91,11 @@ def test_a_default_job_reports_its_early_stop(workspace):
 def test_a_late_revocation_takes_the_worker_out_of_the_model(workspace):
     workspace.create_weight_job([2] * 4, 60)
     workspace.set_step_seconds(2 * HOLD_SECONDS)
+    workspace.set_gate(22)
     launcher = workspace.start(*TRAIN)
     workspace.wait_for_round(20)
     workspace.set_step_seconds(0.5)
+    workspace.set_gate(None)
     gradmesh.remove_member("run", 3, "revoke")
     workspace.set_step_seconds(0)
     workspace.finish(launcher)

@@ -189,7 +189,7 @@ def _summarize_view(cluster: Cluster, view: WorkerStatus | None) -> dict[int, Wo
 def _add_published_rounds(
     workers: dict[int, WorkerSummary], cluster: Cluster, statuses: Sequence[WorkerStatus]
 ) -> None:
-    """A worker that accepts no connection has the round of its last vote in the log."""
+    """A worker that accepts no connection has the round before its last vote in the log."""
     if not workers.keys() <= cluster.membership.members.keys():
         cluster = update_membership(cluster)
     addresses = cluster.get_addresses()
@@ -205,7 +205,9 @@ def _add_published_rounds(
             m for status in statuses if status.round is not None for m in status.members
         ):
             if member.index not in addresses:
-                rounds[member.index] = max(rounds.get(member.index) or 0, member.round)
+                # A vote is for an entry that its worker does not know to be committed yet.
+                published_round = member.round - (member.state != "finished")
+                rounds[member.index] = max(rounds.get(member.index) or 0, published_round)
     view = select_view(statuses, cluster)
     lacks_quorum = view is not None and view.term.wait_reason == "quorum"
     for index, worker in workers.items():
