@@ -45,13 +45,13 @@ class TimedDriver(WorkerDriver):
             time.sleep(seconds)
         return super().run_computation(action)
 
-    def _report_progress(self):
-        super()._report_progress()
-        roles, row = self._node.roles, self._row
-        flags = True, roles.router.children, roles.cosigner, roles.leader
-        row["role"] = max(index for index, flag in enumerate(flags) if flag)
-        if (round_number := self._node.reported_round) and not row["times"][round_number]:
+    def _poll_core(self):
+        super()._poll_core()
+        roles, row, round_number = self._node.roles, self._row, self._node.state.plan.round
+        if round_number and not row["times"][round_number]:
             row["times"][round_number] = time.monotonic()
+            flags = True, roles.router.children, roles.cosigner, roles.leader
+            row["role"] = max(index for index, flag in enumerate(flags) if flag)
 
 
 class Cluster:
@@ -138,7 +138,7 @@ class Cluster:
         return int(np.flatnonzero(self.rows["times"].any(axis=0)).max(initial=0))
 
     def list_round_times(self):
-        """Return when the median worker published each round, from round 1 on."""
+        """Return when the median worker logged each round, from round 1 on."""
         times = self.rows["times"]
         times = np.where(times > 0, times, np.inf)[times.any(axis=1), 1 : self.get_round() + 1]
         times = np.median(np.minimum.accumulate(times[:, ::-1], axis=1)[:, ::-1], axis=0)
