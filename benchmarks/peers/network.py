@@ -50,6 +50,7 @@ class Network:
 
     Attributes:
         isolated_site: Its `value` is the site whose packets are dropped, or -1.
+        local_pair: Two sites without a delay between them. Set it before forwarding.
         site_rates: The bits per second of each site's links, which may be lowered at any time.
         sent_bytes: The IP bytes that each site has sent to other sites.
     """
@@ -58,6 +59,7 @@ class Network:
         self.isolated_site = multiprocessing.RawValue("i", -1)
         self.sent_bytes = multiprocessing.RawArray("q", site_count)
         self.site_rates = multiprocessing.RawArray("d", [link.bits_per_second] * site_count)
+        self.local_pair: set[int] = set()
         self._link = link
         self._namespaces: list[int] = []
         self._devices: list[int] = []
@@ -87,7 +89,8 @@ class Network:
                     start = max(now, busy_until[site])
                     rate = min(self.site_rates[source], self.site_rates[site])
                     busy_until[site] = start + 8 * len(packet) / rate
-                    delivery = busy_until[site] + link.delay_seconds, site, packet
+                    delay_seconds = link.delay_seconds * ({source, site} != self.local_pair)
+                    delivery = busy_until[site] + delay_seconds, site, packet
                     draw = generator.random()
                     for _ in range((draw >= link.loss_rate) + (draw >= 1 - link.duplicate_rate)):
                         heapq.heappush(in_flight, delivery)

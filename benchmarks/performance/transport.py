@@ -23,6 +23,7 @@ from gradmesh.chunks import MIN_CHUNK_BYTES, Chunks
 from gradmesh.transport.certificates import create_authority, issue_certificate
 from gradmesh.transport.endpoint import Endpoint
 from gradmesh.transport.handshake import Hello
+from gradmesh.transport.tls import shorten_switch_interval
 
 ADDRESS = get_site_address(1), 7400
 CONTROL, VECTOR = b"c", b"v"
@@ -102,7 +103,8 @@ def run_endpoint(network, site, options, coroutine_function, *arguments):
     Path("/proc/sys/net/ipv4/tcp_congestion_control").write_text(options.system_congestion_control)
     if options.busy_thread:
         threading.Thread(target=hold_interpreter_lock, daemon=True).start()
-    uvloop.run(coroutine_function(*arguments))
+    with shorten_switch_interval():
+        uvloop.run(coroutine_function(*arguments))
 
 
 def main():

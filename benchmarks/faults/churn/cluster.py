@@ -64,6 +64,7 @@ class Cluster:
     def __init__(self, options, link: Link, reroute_rounds):
         self.options, self.target = options, options.target
         self.network = Network(SITE_COUNT + 1, link)
+        self.network.local_pair = {TARGET_NAMESPACE, self.get_site(self.target)}
         for namespace in range(SITE_COUNT + 1):
             start_process(self.network.forward_packets, namespace)
         fields = [("step_seconds", "f8"), ("sync_seconds", "f8"), ("role", "i8")]

@@ -7,7 +7,7 @@ from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM
 
 import numpy as np
 
-from benchmarks.faults.churn.cluster import ROLES, TARGET_NAMESPACE
+from benchmarks.faults.churn.cluster import ROLES, SITE_COUNT, TARGET_NAMESPACE
 from benchmarks.peers import faults
 
 NARROW_LINK_BITS_PER_SECOND = 100e3
@@ -102,7 +102,7 @@ def inject_standard_mix(cluster):
     cluster.wait_for_fraction(times[1])
     cluster.start_workers(indexes[slow_count:])
     cluster.wait_for_fraction(times[2])
-    cluster.network.isolated_site.value = cluster.get_site(cluster.target)
+    cluster.network.isolated_site.value = (cluster.get_site(cluster.target) + 1) % SITE_COUNT
     cluster.wait_for_fraction(times[3])
     cluster.network.isolated_site.value = -1
 

@@ -22,6 +22,8 @@ DEFAULT_USER_TIMEOUT_SECONDS = 10.0
 _MIN_QUEUE_BYTES = 1024 * 1024
 _FRAME_OVERHEAD_BYTES = 64
 _LINGER_SECONDS = 1.0
+# A socket that is faster than the encryption never pauses, so a bulk frame would block the loop.
+_PIECES_PER_ITERATION = 4
 _SOCKET_OPTIONS = (
     # With these probes, `user_timeout_seconds` also applies to a connection without traffic.
     (socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1),
@@ -72,7 +74,7 @@ class Connection(asyncio.Protocol):
         self._bulk_pieces: Iterator[bytes] | None = None
         self._queued_bytes = 0
         self._head_offset = 0
-        self._is_paused = False
+        self._is_paused = self._is_send_scheduled = False
 
     @property
     def has_bulk_frame(self) -> bool:
@@ -217,13 +219,21 @@ class Connection(asyncio.Protocol):
 
     def _send_queue(self) -> None:
         """Encrypt in slices as the socket drains, so that no large frame is copied whole."""
+        piece_count = 0
         while self._handle_frame is not None and not self._is_paused:
             if self._queue:
                 self._send_slice()
-            elif self._bulk_queue:
+            elif not self._bulk_queue or self._is_send_scheduled:
+                return
+            elif (piece_count := piece_count + 1) <= _PIECES_PER_ITERATION:
                 self._send_bulk_piece()
             else:
-                return
+                self._is_send_scheduled = True
+                asyncio.get_running_loop().call_soon(self._continue_sending)
+
+    def _continue_sending(self) -> None:
+        self._is_send_scheduled = False
+        self._send_queue()
 
     def _send_slice(self) -> None:
         payload, start = self._queue[0], self._head_offset

@@ -5,6 +5,9 @@ counted, closed or diagnosed. journal/transport.md compares the two.
 """
 
 import ssl
+import sys
+from collections.abc import Iterator
+from contextlib import contextmanager
 
 _RECORD_BYTES = 16384
 # A `MemoryBIO` never shrinks, so each gets about one record at a time. This leaves room for the
@@ -12,6 +15,21 @@ _RECORD_BYTES = 16384
 _SEALED_RECORD_BYTES = _RECORD_BYTES + 22
 # RFC 8446, section 5.5, allows 2**38.5 bytes for one AES-GCM key. The ssl module cannot update one.
 MAX_BYTES_PER_KEY = 2**38
+_SWITCH_INTERVAL_SECONDS = 0.0001
+
+
+@contextmanager
+def shorten_switch_interval() -> Iterator[None]:
+    """Each record releases the GIL, and a busy thread then keeps it for a whole interval.
+
+    With Python's default, TLS beside such a thread moves 3 MB a second. journal/long-links.md
+    """
+    previous_seconds = sys.getswitchinterval()
+    sys.setswitchinterval(min(previous_seconds, _SWITCH_INTERVAL_SECONDS))
+    try:
+        yield
+    finally:
+        sys.setswitchinterval(previous_seconds)
 
 
 class TlsStream:

@@ -20,6 +20,7 @@ from gradmesh.protocol import (
 )
 from gradmesh.transport.certificates import Identity
 from gradmesh.transport.handshake import Address
+from gradmesh.transport.tls import shorten_switch_interval
 from gradmesh.worker.components import WorkerComponents
 from gradmesh.worker.endpoint_driver import DISK_QUEUES, EndpointDriver
 from gradmesh.worker.events import ChangeDetector, describe_result, write_log
@@ -43,6 +44,8 @@ class WorkerDriver(EndpointDriver):
     def __init__(self, components: WorkerComponents) -> None:
         super().__init__(components)
         self._node = components.node
+        if self._node.roles.inbox.context.has_large_vectors:
+            components.exit_stack.enter_context(shorten_switch_interval())
         # Any other call may stall, on a disk or in the user's code, so none of them is inline.
         for name in get_args(QueueName):
             self._create_executor(name, _MAX_INLINE_SECONDS if name == "vectors" else -1.0)

@@ -156,7 +156,9 @@ class Contributor:
             return local_steps
         allowed_seconds = pace.compute_seconds + _SLACK_ROUNDS * max(pace[:2])
         self._is_slow = step_seconds > allowed_seconds
-        return max(1, min(local_steps, round(allowed_seconds / step_seconds)))
+        step_count = allowed_seconds / step_seconds
+        # Noise must not change a job, but a worker that is clearly slow must delay no round.
+        return local_steps if round(step_count) >= local_steps else max(1, int(step_count))
 
     def _finish_gradient(
         self, task: GradientTask, pace: Pace, result: Contribution, now: float
