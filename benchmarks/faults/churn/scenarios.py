@@ -11,7 +11,7 @@ from benchmarks.faults.churn.cluster import ROLES, SITE_COUNT, TARGET_NAMESPACE
 from benchmarks.peers import faults
 
 NARROW_LINK_BITS_PER_SECOND = 100e3
-# A delay is measured over this many rounds.
+# A delay is looked for in this many rounds.
 WINDOW_ROUND_COUNT = 6
 
 
@@ -108,7 +108,7 @@ def inject_standard_mix(cluster):
 
 
 def measure_delays(cluster, signal_number):
-    """Print the time that the others lose when a worker of each role, or a site, is signaled."""
+    """Print how much longer the slowest round is after a worker of each role, or a site, is signaled."""
     cluster.wait_for_rounds(2 * WINDOW_ROUND_COUNT)
     round_seconds = np.median(np.diff(cluster.list_round_times()))
     delays = {}
@@ -123,7 +123,7 @@ def measure_delays(cluster, signal_number):
         cluster.signal_workers(indexes, signal_number)
         cluster.wait_for_rounds(WINDOW_ROUND_COUNT + 1)
         times = cluster.list_round_times()[first : first + WINDOW_ROUND_COUNT + 1]
-        delays[role] = round(float((np.diff(times) - round_seconds).sum()), 2)
+        delays[role] = round(float(np.diff(times).max() - round_seconds), 2)
         if signal_number == SIGKILL:
             cluster.start_workers(indexes)
         else:
