@@ -48,3 +48,22 @@ What failed:
 On real processes, with rounds of 0.6 s and a job of 160, a gradient at 1/30 of the speed then still cost 1.35 to 1.49 times, and a sync of 1 s 1.59 times. The last 32 rounds
 needed fresh totals, and each waited for that worker. A late total does harm in proportion to the rate, so large jobs now accept one once the rate has decayed.
 Steady churn cost 1.19 to 1.43 times, because each kill and each return had a wait of one round. Neither has one now.
+
+## Catching up
+
+With 24 real workers and rounds of 85 ms, a process that ran for 1/30 of the time fell behind in round 7. It then counted as lagging, nobody waited for it, and it
+stayed behind until the job ran 393 of its 400 rounds again. In that repair it kept up at 5 rounds a second, so the pace rule was right and only the way back was missing.
+A worker that has been absent for 1.5 liveness timeouts now asks for the slow pace, for a bounded time. In the next run it took no repair, and the job took 2.6 times as long instead of 3.4.
+That run never lost the worker, so only a simulated test shows the request at work.
+
+- My first version withdrew the request while no entry arrived. A batch of 1 MiB takes a narrow link longer than that, so it asked too rarely. Batches now have at most 16 entries,
+  which cut a simulated return from over 12 s to 8 s.
+- A link of 367 kbit/s, a third of a worker's mean throughput on an idle machine, keeps its worker. At 114 kbit/s the worker was named. One vector takes 0.4 s there, probes time out behind it,
+  and the search for another parent fills the link with TLS handshakes. Timeouts that follow a link's measured round trip would be the next thing to try.
+
+## The standard fault mix
+
+It cost 1.27 times, and the median round rose from 0.61 to 0.77 s. I expected packet loss or rerouting, which cost 1.02 and 0.97 by themselves. The cause was the slow tenth:
+a worker with time for 1.53 minibatches rounded that to 2. Rounding down gives 1.07.
+
+The benchmark itself first flattered every single fault by up to 7%. Its target worker has a namespace of its own, which was 50 ms from its own site, so the job became faster without it.

@@ -108,7 +108,7 @@ def inject_standard_mix(cluster):
 
 
 def measure_delays(cluster, signal_number):
-    """Print how much longer the slowest round is after a worker of each role, or a site, is signaled."""
+    """Signal a worker of each role, then a site, and print the longest delay of a round."""
     cluster.wait_for_rounds(2 * WINDOW_ROUND_COUNT)
     round_seconds = np.median(np.diff(cluster.list_round_times()))
     delays = {}
