@@ -51,9 +51,11 @@ def list_violated_rules(history, **options):
 @pytest.fixture
 def history():
     history = History()
-    run_simulator(
+    simulator = run_simulator(
         "flat", 36, network={"reroute_rounds": 8}, create_observer=history.create_observer
     )
+    # A worker reports its completion in its next tick.
+    simulator.queue.run_for(1)
     assert not list_violated_rules(history, expect_final=True)
     return history
 

@@ -350,6 +350,7 @@ class Node:
         if election.term == self.roles.term:
             return
         self.roles.resign_leadership()
+        self.roles.watchdog.end_term(self._log.head, now)
         suspects = self.roles.router.suspects if self.roles.term > self._log.head.term else set()
         self._committer.update_state(certificate=election.certificate)
         is_first = hard_state.is_new and not self._log.head.index

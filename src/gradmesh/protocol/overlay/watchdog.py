@@ -57,7 +57,9 @@ class Watchdog:
         voter_mask = decode_mask(header.voters)
         if voter_mask >> self._index & 1:
             self._omission_count = max(0, self._omission_count - 1)
-        else:
+        elif not (
+            header.round_sum and decode_mask(header.round_sum.contributors) >> self._index & 1
+        ):
             self._omission_count += has_pushed
         is_faulty = self._entry_count > 2 * self._network.reroute_rounds + _SPARE_ENTRY_COUNT
         is_faulty |= (election.request_mask & ~voter_mask).bit_count() > roster.attacker_count
@@ -91,9 +93,10 @@ class Watchdog:
         if self._behind_key != (parent, head):
             self._behind_key, self._behind_at = (parent, head), now
         network = self._network
-        is_silent = (
-            now >= max(self._behind_at, parent.receiving_at) + network.link_timeout_seconds / 2
-        )
+        # An entry follows only once the parent has learned this worker's head.
+        timeout = network.link_timeout_seconds
+        silent_seconds = min(max(timeout / 2, 2 * parent.round_trip_seconds), timeout)
+        is_silent = now >= max(self._behind_at, parent.receiving_at) + silent_seconds
         if is_silent and self._election.roster.is_defended:
             self._router.suspect_parent()
         seconds = network.start_timeout_seconds + self._timeouts.leader_seconds
@@ -101,6 +104,12 @@ class Watchdog:
         if self._election.roster.view_change_count > 1 and now >= self._behind_at + seconds:
             self._record_timeout(network.start_timeout_seconds)
             self._election.request_view_change(present_mask)
+
+    def end_term(self, head: EntryId, now: float) -> None:
+        """Back off with the workers that ended the term, if this one's entry was as late."""
+        is_behind = self._behind_key == (self._router.parent, head)
+        if is_behind and now >= self._behind_at + self._network.start_timeout_seconds:
+            self._record_timeout(self._network.start_timeout_seconds)
 
     def must_resign(self, closed_at: float, now: float, *, can_certify: bool) -> bool:
         """For the leader. `closed_at` is when its disk or its closed round began to hold it up."""

@@ -116,7 +116,8 @@ class RoundDeadline:
 
     def start_round(self) -> None:
         plan, started_at = self._inbox.context.plan, self._inbox.started_at
-        self._reported_at, timeout = math.inf, self._network.liveness_timeout_seconds
+        self._reported_at = self._sufficient_at = math.inf
+        timeout = self._network.liveness_timeout_seconds
         # The rounds in which one total is usable may together take a timeout.
         deadline = max(self._pace_deadline, started_at) + timeout / (
             1 + plan.fresh_model_number - plan.min_model_number
@@ -148,10 +149,11 @@ class RoundDeadline:
             limit += self._network.start_timeout_seconds
             return limit if context.roster.is_defended else math.inf
         self._reported_at = min(self._reported_at, inbox.answered_at)
+        self._sufficient_at = min(self._sufficient_at, now)
         if not missing_mask:
             return self._find_disconnection_deadline(subtree, now)
         is_pause = missing_mask & context.present_mask & ~inbox.voted_mask
-        deadline = self._reported_at + (self._slack.seconds if is_pause else 0.0)
+        deadline = self._sufficient_at + self._slack.seconds if is_pause else self._reported_at
         absent_mask = missing_mask & ~inbox.find_workers_with_totals()
         is_fresh = context.plan.min_model_number == context.plan.fresh_model_number
         # A worker that returns needs no wait if the next round can use its total.
@@ -175,7 +177,8 @@ class RoundDeadline:
         if not self._may_run(absent_mask & ~subtree.connected_mask, self._reported_at, now):
             # A dial may have failed long ago, and a small job must omit no worker for that.
             return -math.inf if context.roster.attacker_count else deadline
-        return max(deadline, self._reported_at + self._slack.seconds)
+        # The round may have waited for many, who have only now left a parent that omitted them.
+        return max(deadline, self._sufficient_at + self._slack.seconds)
 
     def _may_run(self, mask: int, since: float, now: float) -> bool:
         """Probe the workers in `mask`, and return False once all have refused or are silent."""
