@@ -24,7 +24,6 @@ class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         muon_rate: If positive, Muon replaces Adam for the MLP's matrices.
         table_decay_fraction: If positive, Adagrad has no warm-up, and this `decay_fraction`.
         has_overlap: Whether a gradient is computed while the previous one is exchanged.
-            None is the default of `gradmesh`, and False for a peer.
         local_step_count: Above 1, a round is that many steps inside each site, and an outer step.
         stripes_per_worker: The parts of an update that each worker reduces concurrently.
         hop_count: The hops between sites. With 1, every site computes every total.
@@ -36,7 +35,7 @@ class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     round_count: int
     batch_count: int = 1
     minibatch_size: int = 2048
-    has_overlap: bool | None = None
+    has_overlap: bool = False
     sampling_variance: float | None = None
     dense_rate: float = 0.003
     muon_rate: float = 0.0

@@ -55,3 +55,14 @@ def test_default_penalty_grows_with_the_epochs(tmp_path, text, expected):
     job = load_text(tmp_path, text)
     encoding = FeatureEncoding(label="label", positive_rate=0.1, effective_row_count=1_024_000)
     assert resolve_l2(job.model, job.training, object(), encoding, 10).l2 == pytest.approx(expected)
+
+
+def test_overlap_is_off_by_default_and_lowers_the_default_rate(tmp_path):
+    default, overlapped = (load_text(tmp_path, text) for text in ("", "tracking.overlap = true"))
+    assert overlapped.tracking.overlap and not default.tracking.overlap
+    assert overlapped.training.learning_rate < default.training.learning_rate
+
+
+def test_a_training_loop_cannot_overlap(tmp_path):
+    with pytest.raises(InputError, match=r"tracking\.overlap"):
+        load_text(tmp_path, 'model.kind = "external"\ntracking.overlap = true')

@@ -24,9 +24,8 @@ from gradmesh.data.statistics import (
     merge_statistics,
 )
 from gradmesh.errors import InputError, prefix_errors
-from gradmesh.job import Job, check_key_effects, load_job, parse_job, resolve_defaults
+from gradmesh.job import Job, check_key_effects, load_job, parse_job
 from gradmesh.layout import ParameterLayout
-from gradmesh.optimizers.vector_layout import select_dense_layout
 from gradmesh.protocol import Member, Roster, Site, compute_digest
 from gradmesh.provisioning.factory_path import allow_factory_import
 from gradmesh.provisioning.manifest import Manifest
@@ -41,7 +40,6 @@ from gradmesh.provisioning.topology import (
 )
 from gradmesh.provisioning.tree_layout import TreeLayout, analyze_layout
 from gradmesh.training.defaults import (
-    benefits_from_overlap,
     resolve_local_steps,
     resolve_validation_fraction,
 )
@@ -131,13 +129,6 @@ def check_job(
     training = resolve_validation_fraction(
         training, given_keys, encoding.positive_rate, sum(row_counts)
     )
-    is_automatic = "overlap" not in document.get("tracking", {})
-    is_automatic &= not getattr(trainer, "has_torch_optimizer", False)
-    dense_size = select_dense_layout(layout).parameter_count
-    if is_automatic and benefits_from_overlap(training, given_keys, dense_size, len(sites)):
-        job = resolve_defaults(replace(job, tracking=replace(job.tracking, overlap=True)), document)
-        rate, momentum = job.training.learning_rate, job.training.momentum
-        training = replace(training, learning_rate=rate, momentum=momentum)
     model = resolve_l2(job.model, training, trainer, encoding, len(paths))
     job = replace(job, model=model, training=training)
     manifest = Manifest(

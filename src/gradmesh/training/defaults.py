@@ -32,8 +32,6 @@ _MAX_ROTATED_VALUES = 3_000_000
 _SAMPLING_VARIANCE = 0.1
 # A gradient that is one step old needs smaller and smoother steps.
 _OVERLAP_RATE_FACTOR, _OVERLAP_MOMENTUM = 0.65, 0.85
-# A gradient with this many dense values times rows takes about 0.1 s on three cores.
-_MIN_OVERLAP_PRODUCT_COUNT = 2**31
 
 
 def resolve_training_defaults(
@@ -64,18 +62,6 @@ def resolve_training_defaults(
         sampling_variance=_SAMPLING_VARIANCE,
         max_rotated_values=_MAX_ROTATED_VALUES,
     )
-
-
-def benefits_from_overlap(
-    config: TrainingConfig, given_keys: Collection[str], dense_size: int, site_count: int
-) -> bool:
-    """Overlap needs more rounds, so it pays only if a gradient and an exchange both take long.
-
-    It also needs a lower rate, which only the default optimizer and rate adapt to.
-    """
-    has_default_rate = config.optimizer == "soap" and "learning_rate" not in given_keys
-    product_count = dense_size * config.min_local_steps * config.batch_size
-    return has_default_rate and site_count > 1 and product_count >= _MIN_OVERLAP_PRODUCT_COUNT
 
 
 def resolve_local_steps(

@@ -62,7 +62,7 @@ class TorchTrainer:
     ) -> None:
         self._l2 = config.l2 or 0.0
         self._create_module = create_module
-        self.has_torch_optimizer = bool(create_optimizer or create_scheduler)
+        self._has_torch_optimizer = bool(create_optimizer or create_scheduler)
         self._create_optimizer = create_optimizer or create_job_optimizer
         self._create_scheduler = create_scheduler or create_job_scheduler
         self._loss_function = loss_function
@@ -72,7 +72,7 @@ class TorchTrainer:
         if not isinstance(module, torch.jit.ScriptModule):
             check_call(module.forward, _INPUT_NAMES, f"{type(module).__name__}.forward")
         names = find_row_tables(module)
-        if not self.has_torch_optimizer:
+        if not self._has_torch_optimizer:
             names = [
                 name for name in names if len(module.get_parameter(name)) >= MIN_SPARSE_ROW_COUNT
             ]
@@ -157,7 +157,7 @@ class TorchTrainer:
     def _create_replica(self, flat_module: FlatModule, config: TrainingConfig) -> Replica:
         if config.seed:
             flat_module.load_vector(self.create_parameters(config.seed))
-        if not self.has_torch_optimizer:
+        if not self._has_torch_optimizer:
             return BuiltInReplica(flat_module, config, self._l2)
         created = self._create_optimizer(flat_module.module, config)
         optimizers = [created] if isinstance(created, Optimizer) else created
@@ -171,7 +171,7 @@ class TorchTrainer:
     ) -> SampledBackward | None:
         """A second forward pass could change buffers, and another loss may read activations."""
         has_log_loss = self._loss_function is nn.functional.binary_cross_entropy_with_logits
-        if self.has_torch_optimizer or not has_log_loss or flat_module.get_buffers():
+        if self._has_torch_optimizer or not has_log_loss or flat_module.get_buffers():
             return None
         tables = {embedding.weight for embedding in find_embeddings(flat_module.module)}
         size = sum(item.numel() for item in set(flat_module.parameters.values()) - tables)
