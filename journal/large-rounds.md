@@ -74,8 +74,12 @@ job on a fast network would silently read half of its rows.
 
 ## Overlap
 
-It needs 10% to 15% more rounds on this task, and far more in a short job with a small model: see [peer-tuning.md](peer-tuning.md). So it is the default
-only if the gradient is long and the job has several sites. An independent check found that it let a job of five workers repeat a total, because an applied total
+It needs 10% to 15% more rounds on this task, and far more in a short job with a small model: see [peer-tuning.md](peer-tuning.md). At the target it took 83 to 90 s,
+against 96 to 102 s without it. I first made it the default for long gradients across sites, in commit a69044a0. Then a run with faults named two honest sites as clipped, and
+a simulation traced that to an oscillating model: the lowest weight was 0.886 with overlap and 0.987 without. A tenth of the time does not pay for that, so it is off.
+It is not the whole cause: with terms of two rounds, a real run without overlap named the same sites.
+
+An independent check found that it let a job of five workers repeat a total, because an applied total
 was still young enough. Only a round that accepts late totals may now repeat one.
 
 ## Wrong guesses
@@ -83,3 +87,15 @@ was still young enough. Only a round that accepts late totals may now repeat one
 - I expected the first run to be limited by the sites' links. The total was sent twice inside each site, because its slot was discarded just before the entry
   was offered. The simulated test counted only vectors between sites.
 - I took a co-signer's 120 ms for an endorsement as network delay. It was queued behind seven copies of the total.
+- I expected the peer to gain from overlap as we do. Its best schedule has none: 230 s with overlap, and about 167 s without.
+- I expected twice the peer's speed from the exchange and the time limit. With four batches a round the exchange is a small part for everybody, and
+  the peer takes about 108 s once it has our row sampling.
+
+## What remains
+
+| Cost | Size | Idea |
+|---|---|---|
+| The first rounds and the end, which writes, certifies and reads a checkpoint | About 9 s of 99 | Take the final model from the learner, and calibrate off the round's path |
+| The exchange, without overlap | 0.85 s of a 1.9 s round | Overlap, once the clip tolerates it |
+| Workers that are faster than the time limit idle | A fifth of their time | Let them read more than `local_steps` minibatches |
+| A dense 40M round | 8 s, of which a head's sums take 2 s and its 1 GB of traffic most of the rest | Striped sums and pulls |
