@@ -16,7 +16,7 @@ class SingleLoop:
         self.replica = Replica(
             FlatModule(module, find_row_tables(module)), self.optimizers, schedulers, 10_000
         )
-        flags = {"has_loop_state": False, "is_first_start": False}
+        flags = {"has_loop_state": False, "is_first_start": False, "has_initial_values": True}
         self.learner = LoopLearner(self.replica, 1.0, 1, **flags, rank=rank)
         self.run_body, self.reads_round = run_body, reads_round
         self.get_parameters, self.save_state = self.learner.get_parameters, self.learner.save_state

@@ -46,9 +46,13 @@ def convert_optimizer_state(
     return LearnerState(parameters, _encode_content(content))
 
 
-def has_incomplete_edits(state: LearnerState) -> bool:
-    prefix = f'{{"{_RECORD_KEY}": [['.encode()
+def is_converted_state(state: LearnerState, record_prefix: str = "") -> bool:
+    prefix = f'{{"{_RECORD_KEY}": {record_prefix}'.encode()
     return any(part[: len(prefix)] == prefix for part in state.optimizer_parts[:1])
+
+
+def has_incomplete_edits(state: LearnerState) -> bool:
+    return is_converted_state(state, "[[")
 
 
 def complete_edits(

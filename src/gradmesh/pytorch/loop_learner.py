@@ -18,7 +18,12 @@ from typing import NamedTuple, TypeVar
 from torch import Tensor
 
 from gradmesh.errors import InputError
-from gradmesh.migration.pytorch_state import complete_edits, has_incomplete_edits
+from gradmesh.migration.pytorch_checkpoints import UNIDENTIFIED_CHECKPOINT_MESSAGE
+from gradmesh.migration.pytorch_state import (
+    complete_edits,
+    has_incomplete_edits,
+    is_converted_state,
+)
 from gradmesh.protocol import Gradient, GradientTask, LearnerState, Step
 from gradmesh.training.pytorch.replica import Replica
 from gradmesh.training.pytorch.schedule import (
@@ -78,6 +83,7 @@ class LoopLearner:
     Args:
         has_loop_state: Whether the program has declared its variables, which waives the checks.
         is_first_start: Whether the program cannot have loaded a checkpoint of this job.
+        has_initial_values: Whether its hyperparameters are known to be those of round 0.
         rank: The number of members with a lower index, or None for a job's only member.
     """
 
@@ -89,12 +95,13 @@ class LoopLearner:
         *,
         has_loop_state: bool,
         is_first_start: bool,
+        has_initial_values: bool,
         rank: int | None,
     ) -> None:
         self._replica, self._schedule = replica, replica.schedule
         self._weight, self._local_steps = weight, local_steps
         self._has_loop_state, self._is_first_start = has_loop_state, is_first_start
-        self._rank = rank
+        self._has_initial_values, self._rank = has_initial_values, rank
         self._error: Exception | None = None
         self.get_parameters, self.save_state = replica.get_parameters, replica.save_state
         # The positions from this process's first round to its highest one, and its latest round.
@@ -156,6 +163,8 @@ class LoopLearner:
         self._step_index = None
 
     def load_state(self, state: LearnerState) -> LoopCall[None]:
+        if is_converted_state(state) and not self._has_initial_values:
+            raise InputError(UNIDENTIFIED_CHECKPOINT_MESSAGE)
         edits, initial, self._step_index = self._schedule.edits, self._schedule.initial, None
         self._replica.load_state(state)
         if has_incomplete_edits(state):

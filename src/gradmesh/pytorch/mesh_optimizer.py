@@ -13,6 +13,7 @@ from torch.optim.lr_scheduler import LRScheduler
 from torch.utils.data import DataLoader
 
 from gradmesh.errors import GradmeshError, InputError
+from gradmesh.migration.pytorch_checkpoints import restore_initial_values
 from gradmesh.paths import path_exists
 from gradmesh.provisioning.kit import load_kit
 from gradmesh.pytorch.background_worker import BackgroundWorker
@@ -94,6 +95,8 @@ class MeshOptimizer:
         self._optimizers = optimizer if isinstance(optimizer, Sequence) else [optimizer]
         schedulers = scheduler if isinstance(scheduler, Sequence) else [scheduler]
         self._losses: list[Tensor | float] = []
+        job_id = worker_kit.manifest.job_id
+        has_initial_values = restore_initial_values(self._optimizers, schedulers, job_id)
         flat_module = FlatModule(module, find_row_tables(module))
         lengths = job.training.rounds, job.training.scheduler_rounds
         self._replica = Replica(
@@ -107,6 +110,7 @@ class MeshOptimizer:
             job.training.min_local_steps,
             has_loop_state=loop_state is not None,
             is_first_start=not path_exists(state_path / LAYOUT_FILE_NAME),
+            has_initial_values=has_initial_values,
             rank=sum(index < self.worker_index for index in indexes) if indexes else None,
         )
         warnings.filterwarnings("ignore", "GradScaler is going to stop passing", FutureWarning)
