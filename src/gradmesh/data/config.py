@@ -1,15 +1,29 @@
 """The `[data]` table of a job. Imports neither NumPy nor PyArrow, so that jobs load quickly."""
 
+import math
+import re
 from typing import Annotated, Literal
 
 import msgspec
 
 DEFAULT_BUCKET_LIMIT = 2**20
+_DURATION = re.compile(r"([0-9]{1,9}(?:\.[0-9]+)?) ?([smhdw])")
+_UNIT_SECONDS = {"s": 1, "m": 60, "h": 3600, "d": 86_400, "w": 604_800}
 
 
 def normalize_name(name: str) -> str:
     """Return the form in which column names are compared."""
     return name.strip().casefold()
+
+
+def parse_duration(key: str, text: str) -> float:
+    """Return the seconds in `text`, the value of the job's `key`, or raise ValueError."""
+    if not (match := _DURATION.fullmatch(text.strip())):
+        raise ValueError(
+            f'{key} = "{text}" is not a duration; write a number and one of the units s, m, h, d '
+            'and w, such as "30d"'
+        )
+    return float(match[1]) * _UNIT_SECONDS[match[2]]
 
 
 class DataConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
@@ -21,6 +35,10 @@ class DataConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_onl
         label: The column to predict.
         id_column: The column that identifies a row, and so decides whether it is validated on.
             It is a feature only if `categorical` or `numeric` lists it. None detects it.
+        time_column: The column with the time of a row. A row's age is measured from the newest
+            row of its shard. The column is a feature unless `ignore` lists it.
+        window: The age from which a row is no longer trained on.
+        label_delay: The age from which a row is trained on. A younger one may lack its label.
         categorical: The columns to hash. None selects strings and named identifiers.
         numeric: Columns that are numeric even if they look like keys or row numbers.
         ignore: Columns that are not features, such as identifiers.
@@ -36,6 +54,9 @@ class DataConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_onl
     holdout: str | None = None
     label: str = "label"
     id_column: Annotated[str, msgspec.Meta(min_length=1)] | None = None
+    time_column: Annotated[str, msgspec.Meta(min_length=1)] | None = None
+    window: str | None = None
+    label_delay: str | None = None
     categorical: tuple[str, ...] | None = None
     numeric: tuple[str, ...] = ()
     ignore: tuple[str, ...] = ()
@@ -46,7 +67,32 @@ class DataConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_onl
     rescan_seconds: Annotated[float, msgspec.Meta(ge=0.1, le=10_000_000)] = 10.0
 
     def __post_init__(self) -> None:
-        self.get_roles()
+        roles = self.get_roles()
+        if self.time_column is None and (self.window, self.label_delay) != (None, None):
+            raise ValueError(
+                "data.window and data.label_delay need the time of each row; set data.time_column"
+            )
+        role = self.time_column and roles.get(normalize_name(self.time_column))
+        if role not in (None, "ignore", "id_column"):
+            raise ValueError(
+                f"column {self.time_column!r} is in both data.time_column and data.{role}; "
+                f"remove it from data.{role}"
+            )
+        if self.window_seconds <= self.label_delay_seconds:
+            raise ValueError(
+                f'data.window = "{self.window}" selects no row, because it must exceed '
+                f'data.label_delay = "{self.label_delay or "0s"}"; both are measured from the '
+                "shard's newest row"
+            )
+
+    @property
+    def window_seconds(self) -> float:
+        return math.inf if self.window is None else parse_duration("data.window", self.window)
+
+    @property
+    def label_delay_seconds(self) -> float:
+        delay = self.label_delay
+        return 0.0 if delay is None else parse_duration("data.label_delay", delay)
 
     @property
     def bucket_limit(self) -> int:
