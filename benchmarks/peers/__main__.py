@@ -1,6 +1,7 @@
 """Time gradmesh and its peers until they reach a target loss. README.md has the method."""
 
 import argparse
+import resource
 from dataclasses import replace
 from functools import partial
 from pathlib import Path
@@ -152,6 +153,8 @@ def main() -> None:
     parser = create_parser()
     arguments = parser.parse_args()
     threadpool_limits(1)
+    # The peers' central store has many connections for each worker.
+    resource.setrlimit(resource.RLIMIT_NOFILE, resource.getrlimit(resource.RLIMIT_NOFILE)[1:] * 2)
     try:
         has_failed = arguments.function(arguments)
     except (ValueError, OSError) as error:

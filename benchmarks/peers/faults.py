@@ -20,6 +20,11 @@ def select_killed_workers(task: Task) -> list[int]:
     return _select_workers(task, "killed", 0.05)
 
 
+def select_attackers(task: Task) -> list[int]:
+    """Return as many as gradmesh tolerates."""
+    return _select_workers(task, "attacker", 1 / 20)[: task.worker_count // 20]
+
+
 def _select_workers(task: Task, purpose: str, fraction: float) -> list[int]:
     """Exclude worker 0, whose machine runs the peers' central server."""
     count = max(1, round(fraction * task.worker_count))

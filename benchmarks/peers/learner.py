@@ -90,17 +90,17 @@ class Learner:
         self.optimizers = self._create_optimizers()
         self._seeds = itertools.count()
         self._sampled_backward = settings.sampling_variance and SampledBackward(
-            lambda batch: model(torch.as_tensor(batch.numeric)), settings.sampling_variance
+            model, lambda batch: model(torch.as_tensor(batch.numeric)), settings.sampling_variance
         )
 
     def compute_gradient(self, batches: Sequence[Rows]) -> Update:
         self.model.zero_grad()
         indexes, rows, pass_count = [], [], 0
 
-        def collect_rows() -> None:
+        def collect_rows(batch_count: int = 1) -> None:
             nonlocal pass_count
-            pass_count += 1
-            if len(self.table):
+            pass_count += batch_count
+            if self.table.grad is not None:
                 indexes.append(self.table.grad._indices()[0])
                 rows.append(self.table.grad._values())
                 self.table.grad = None

@@ -38,6 +38,7 @@ class Result:
     mean_written_megabytes: float | None = None
     max_written_megabytes: float | None = None
     peak_memory_gibibytes: float | None = None
+    named_attacker_count: int = 0
 
     @property
     def has_reached_target(self) -> bool:
@@ -55,7 +56,7 @@ def merge_records(trial: Trial, records: Sequence[WorkerRecord]) -> Result:
     )
     if not all(record.finish_time and record.gradients for record in records):
         return result
-    result.loss = records[0].loss
+    result.loss, result.named_attacker_count = records[0].loss, records[0].named_attacker_count
     start_time = max(record.gradients[0][0] for record in records)
     if start_time > min(record.gradients[0][0] for record in records) + _MAX_START_SECONDS:
         errors.append("a worker started so late that the others may have trained without it")

@@ -95,7 +95,7 @@ class _TrafficCounter:
         }
 
     def sample_connections(self) -> None:
-        if time.monotonic() < self._sample_time + _SAMPLE_SECONDS:
+        if not self._remote_addresses or time.monotonic() < self._sample_time + _SAMPLE_SECONDS:
             return
         self._sample_time = time.monotonic()
         output = subprocess.check_output(["ss", "-tinHO"], text=True)

@@ -6,11 +6,15 @@ from dataclasses import astuple, dataclass, field
 from pathlib import Path
 
 import msgspec
+import torch
 from torch import Tensor, nn
 
-from benchmarks.peers.faults import SLOWDOWN_FACTOR, select_slow_workers
+from benchmarks.peers.faults import SLOWDOWN_FACTOR, select_attackers, select_slow_workers
 from benchmarks.peers.task import Task
 from benchmarks.peers.workloads import Settings, Workload
+
+# gradmesh validates a module with such a batch before it trains.
+_MAX_PROBE_ROW_COUNT = 256
 
 
 @dataclass(frozen=True)
@@ -33,6 +37,10 @@ class Trial:
     @property
     def task(self) -> Task:
         return self.workload.task
+
+    @property
+    def attacker_indexes(self) -> list[int]:
+        return [] if self.settings.attack_factor == 1 else select_attackers(self.task)
 
     def get_port(self, worker_index: int) -> int:
         return self.base_port + 1 + worker_index
@@ -63,6 +71,7 @@ class WorkerRecord:
     peak_memory_bytes: int = 0
     cross_site_bytes: int = 0
     audit_verdict: str | None = None
+    named_attacker_count: int = 0
     errors: list[str] = field(default_factory=list)
     gradients: list[tuple[float, float, int]] = field(default_factory=list)
 
@@ -84,14 +93,11 @@ class Worker:
         self.record = WorkerRecord(index)
 
     def create_model(self) -> nn.Module:
-        """Return the model, with hooks that log each gradient and delay a slow worker's."""
+        """Return the model. It logs each pass, delays a slow worker's and scales an attacker's."""
         trial, model = self.trial, self.trial.workload.create_model()
         is_slow = trial.fault_seconds and self.index in select_slow_workers(trial.task)
-        start_time, row_count, has_scored_rows = 0.0, 0, False
-
-        def start_pass(_: nn.Module, inputs: tuple[Tensor, ...]) -> None:
-            nonlocal start_time, row_count
-            start_time, row_count = time.time(), len(inputs[0])
+        is_attacker, run_module = self.index in trial.attacker_indexes, model.forward
+        start_time, row_count, has_started, has_scored_rows = 0.0, 0, False, False
 
         def finish_pass(new_row_count: int) -> None:
             if is_slow:
@@ -99,22 +105,26 @@ class Worker:
             with self.gradients_path.open("a") as file:
                 print([start_time, time.time() - start_time, new_row_count], file=file)
 
-        def finish_forward_pass(_: nn.Module, inputs: object, output: Tensor) -> None:
-            """With row sampling, a pass without autograd has the new rows."""
-            nonlocal has_scored_rows
-            is_whole = row_count >= trial.settings.minibatch_size
-            if not output.requires_grad and is_whole and not self.record.finish_time:
-                has_scored_rows = True
-                finish_pass(row_count)
+        def run_forward_pass(inputs: Tensor) -> Tensor:
+            """With row sampling, a pass without autograd has the new rows, and may end early."""
+            nonlocal start_time, row_count, has_started, has_scored_rows
+            start_time, row_count = time.time(), len(inputs)
+            has_started |= row_count > _MAX_PROBE_ROW_COUNT
+            try:
+                logits = run_module(inputs)
+            finally:
+                if has_started and not (torch.is_grad_enabled() or self.record.finish_time):
+                    has_scored_rows = True
+                    finish_pass(row_count)
+            if logits.requires_grad and is_attacker:
+                logits.register_hook(lambda gradient: gradient * trial.settings.attack_factor)
+            return logits
 
         def add_backward_hook(_: nn.Module, inputs: object, output: Tensor) -> None:
-            # A smaller batch is a probe with which gradmesh validates the module.
-            is_logged = has_scored_rows or row_count >= trial.settings.minibatch_size
-            if output.requires_grad and is_logged:
+            if output.requires_grad and has_started:
                 output.register_hook(lambda _: finish_pass(0 if has_scored_rows else row_count))
 
-        model.register_forward_pre_hook(start_pass)
-        model.register_forward_hook(finish_forward_pass)
+        model.forward = run_forward_pass
         next(model.children()).register_forward_hook(add_backward_hook)
         return model
 

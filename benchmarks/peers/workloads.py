@@ -14,13 +14,14 @@ BATCH_SIZE = 4096
 
 
 class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """The system `gradmesh` uses only the first five.
+    """The system `gradmesh` uses only the first six.
 
     Attributes:
         batch_count: The batches of BATCH_SIZE rows in a worker's gradient.
         minibatch_size: The rows of one backward pass of `gradmesh`.
         sampling_variance: As in gradmesh's [training] table. None is that default for `gradmesh`,
             and 0 for a peer, which otherwise uses gradmesh's code for it.
+        attack_factor: 5% of the workers multiply their gradient by this.
         muon_rate: If positive, Muon replaces Adam for the MLP's matrices.
         table_decay_fraction: If positive, Adagrad has no warm-up, and this `decay_fraction`.
         has_overlap: Whether a gradient is computed while the previous one is exchanged.
@@ -34,9 +35,10 @@ class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
     round_count: int
     batch_count: int = 1
-    minibatch_size: int = 2048
+    minibatch_size: int = 1024
     has_overlap: bool = False
     sampling_variance: float | None = None
+    attack_factor: float = 1.0
     dense_rate: float = 0.003
     muon_rate: float = 0.0
     momentum: float = 0.9

@@ -1,9 +1,11 @@
 """The backward pass of a large module skips rows with small residuals."""
 
+from functools import partial
 from types import SimpleNamespace
 
 import numpy as np
 import pytest
+import torch
 from torch import nn
 
 from gradmesh.protocol import GradientTask
@@ -51,6 +53,77 @@ def test_the_sampled_gradient_is_unbiased_and_the_loss_exact():
     assert np.linalg.norm(errors.mean(0)) < 0.25 * np.linalg.norm(errors, axis=1).mean()
     repeated = learner.compute_gradient(GradientTask(0, 2, 0))
     np.testing.assert_array_equal(repeated.values, gradients[0].values)
+
+
+class KeyedNetwork(nn.Module):
+    """`whole_row_count` counts the rows of all passes that reach the last layer."""
+
+    def __init__(self, encoding, has_late_table):
+        super().__init__()
+        self.table, self.offsets = (nn.Embedding(encoding.bucket_count, size) for size in (4, 1))
+        input_size = encoding.numeric_count + 4 * encoding.categorical_count
+        self.first, self.last = nn.Linear(input_size, 300), nn.Linear(300, 1)
+        self.middle = nn.Sequential(nn.ReLU(), nn.Linear(300, 300), nn.ReLU())
+        self.has_late_table, self.whole_row_count = has_late_table, 0
+
+    def forward(self, numeric, categorical):
+        inputs = torch.cat([numeric, self.table(categorical).flatten(1)], 1)
+        logits = 20 * self.last(self.middle(self.first(inputs))) - 5
+        self.whole_row_count += len(logits)
+        return logits + self.offsets(categorical[:, 0]) if self.has_late_table else logits
+
+
+def create_keyed_learner(has_late_table=False, convert_module=lambda module: module, **settings):
+    """A gradient of 8 minibatches has four times the rows of the pilot."""
+    encoding, modules = create_encoding(), []
+    batches = [create_batch(encoding, 512, 0.03, seed) for seed in range(8)]
+
+    def create_module():
+        modules.append(KeyedNetwork(encoding, has_late_table))
+        return convert_module(modules[-1])
+
+    source = SimpleNamespace(read_batch=lambda index: batches[index % 8])
+    trainer = TorchTrainer(ModelConfig(), create_module)
+    return trainer.create_learner(source, 1.0, create_config(**settings)), modules[-1]
+
+
+@pytest.mark.parametrize(("has_late_table", "max_pass_count"), [(False, 0.8), (True, 1.5)])
+def test_estimated_residuals_leave_the_gradient_and_the_loss_unbiased(
+    has_late_table, max_pass_count
+):
+    exact_learner, _ = create_keyed_learner(has_late_table, sampling_variance=0)
+    exact = exact_learner.compute_gradient(GradientTask(0, 8, 0))
+    learner, module = create_keyed_learner(has_late_table)
+    gradients = [learner.compute_gradient(GradientTask(8 * index, 8, 0)) for index in range(36)]
+    assert module.whole_row_count < max_pass_count * 36 * 8 * 512
+    assert [gradient.loss for gradient in gradients] == pytest.approx([exact.loss] * 36, rel=0.01)
+    errors = np.array([gradient.values for gradient in gradients]) - exact.values
+    assert np.linalg.norm(errors.mean(0)) < 0.35 * np.linalg.norm(errors, axis=1).mean()
+    repeated = learner.compute_gradient(GradientTask(0, 8, 0))
+    np.testing.assert_array_equal(repeated.values, gradients[0].values)
+
+
+def test_a_sampled_gradient_at_its_time_limit_is_that_of_its_minibatches():
+    task = GradientTask(0, 8, 0, max_seconds=0.0)
+    actual, expected = (
+        create_keyed_learner(sampling_variance=variance)[0].compute_gradient(task)
+        for variance in (1e-6, 0)
+    )
+    assert actual.next_step_index == expected.next_step_index == 1
+    assert actual.loss == pytest.approx(expected.loss)
+    assert np.linalg.norm(actual.values - expected.values) < 1e-2 * np.linalg.norm(expected.values)
+
+
+@pytest.mark.filterwarnings("ignore::DeprecationWarning")
+@pytest.mark.parametrize(
+    "convert_module", [torch.jit.script, partial(torch.compile, backend="eager")]
+)
+def test_a_compiled_module_has_a_similar_sampled_gradient(convert_module):
+    actual, expected = (
+        create_keyed_learner(**options)[0].compute_gradient(GradientTask(0, 8, 0)).values
+        for options in ({"convert_module": convert_module}, {"sampling_variance": 0})
+    )
+    assert 0 < np.linalg.norm(actual - expected) < 0.2 * np.linalg.norm(expected)
 
 
 @pytest.mark.parametrize(

@@ -5,6 +5,7 @@ stripes, reduces that sum with the other sites' owners, and returns the total to
 own all-reduce is a ring, which crosses the sites' links many times in sequence.
 """
 
+import threading
 from collections.abc import Callable, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
@@ -22,6 +23,8 @@ from benchmarks.peers.trial import Worker
 
 _PHASES = _SITE_REDUCE, _CROSS_REDUCE, _CROSS_GATHER, _SITE_GATHER = range(4)
 _HEADER_BYTES = 8
+# Each has its own connection to the central store.
+_CONNECTING_THREAD_COUNT = 16
 
 
 class _Extent(NamedTuple):
@@ -110,12 +113,17 @@ class Exchange:
         neighbors = {rank for ranks in groups if self._rank in ranks for rank in ranks}
         neighbors.remove(self._rank)
 
+        stores = threading.local()
+
         def connect_pair(rank: int) -> tuple[int, dist.ProcessGroupGloo]:
-            pair_store = dist.PrefixStore(str(sorted([rank, self._rank])), store.clone())
+            stores.own = getattr(stores, "own", None) or store.clone()
+            pair_store = dist.PrefixStore(str(sorted([rank, self._rank])), stores.own)
             return rank, dist.ProcessGroupGloo(pair_store, int(self._rank > rank), 2, options)
 
-        with ThreadPoolExecutor(len(neighbors) + 1) as executor:
-            return dict(executor.map(connect_pair, neighbors))
+        # Both ends of a pair give it the same key, so a limited pool cannot deadlock.
+        ordered = sorted(neighbors, key=lambda rank: rank ^ self._rank)
+        with ThreadPoolExecutor(_CONNECTING_THREAD_COUNT) as executor:
+            return dict(executor.map(connect_pair, ordered))
 
     def _reduce_stripe(self, stripe: int, own: _Sum) -> _Sum:
         """All receives start first: gloo sends only after the receiver's notification arrives."""

@@ -24,7 +24,8 @@ def train_model(worker: Worker) -> nn.Module:
 
     site = task.get_site(worker.index)
     exchange = create_exchange("all", range(task.worker_count))
-    site_exchange = create_exchange(f"site{site}", task.get_site_workers(site))
+    if trial.settings.local_step_count > 1:
+        site_exchange = create_exchange(f"site{site}", task.get_site_workers(site))
     wait_for_peers(store, worker, "connected")
     if trial.settings.local_step_count > 1:
         _train_with_local_steps(learner, exchange, site_exchange)

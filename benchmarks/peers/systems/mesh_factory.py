@@ -71,7 +71,7 @@ def train_model(worker: Worker) -> nn.Module:
     worker.record_finish(datetime.fromisoformat(event["time"]).timestamp())
     with safe_open(path, "numpy") as file:
         lists = (json.loads(file.metadata()[f"{kind}_workers"]) for kind in ("missing", "clipped"))
-        mesh_job.record_errors(worker, sorted({index for items in lists for index in items}))
+        mesh_job.record_errors(worker, {index for items in lists for index in items})
     FactoryModule.create_model = worker.trial.workload.create_model
     return load_module(path, _FACTORY).model
 

@@ -69,10 +69,13 @@ def find_events(worker: Worker, name: str) -> list[dict[str, Any]]:
     return [event for event in events if event["event"] == name]
 
 
-def record_errors(worker: Worker, missing_workers: list[int]) -> None:
+def record_errors(worker: Worker, named_workers: set[int]) -> None:
+    """`named_workers` are those that the model lists as missing or clipped."""
     worker.record.errors += [event["message"] for event in find_events(worker, "audit_alarm")]
-    if missing_workers:
-        worker.record.errors.append(f"the model lacks the weight of workers {missing_workers}")
+    honest_workers = sorted(named_workers.difference(worker.trial.attacker_indexes))
+    worker.record.named_attacker_count = len(named_workers) - len(honest_workers)
+    if honest_workers:
+        worker.record.errors.append(f"the model lacks the weight of workers {honest_workers}")
 
 
 def run_service(worker: Worker) -> None:

@@ -36,6 +36,6 @@ def train_model(worker: Worker) -> nn.Module:
             loss.backward()
             optimizer.step(loss)
         worker.record_finish(time.time())
-        missing_workers = list(optimizer.missing_workers)
+        missing_workers = set(optimizer.missing_workers)
     mesh_job.record_errors(worker, missing_workers)
     return learner.model

@@ -63,7 +63,9 @@ class GradientSum:
                 self._placeholders[index] = torch.full_like(parameter, -0.0)
             parameter.grad = self._placeholders[index]
 
-    def add_gradients(self, parameters: Collection[Tensor], *, may_keep: bool) -> None:
+    def add_gradients(
+        self, parameters: Collection[Tensor], minibatch_count: int = 1, *, may_keep: bool
+    ) -> None:
         """Consume the `grad` of `parameters`, and discard that of the others.
 
         Args:
@@ -78,7 +80,7 @@ class GradientSum:
                     continue
             if gradient is not None and parameter in parameters:
                 self._add_term(index, gradient.detach(), may_keep=may_keep)
-        self.minibatch_count += 1
+        self.minibatch_count += minibatch_count
 
     @torch.no_grad()
     def add_penalty(self, l2: float, *, includes_tables: bool) -> float:

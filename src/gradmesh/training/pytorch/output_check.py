@@ -5,7 +5,7 @@ A second sigmoid would confine the scores to 0.5 to 0.73, and training would not
 
 import sys
 from collections.abc import Callable
-from contextlib import nullcontext
+from contextlib import AbstractContextManager, nullcontext
 from typing import Any
 
 import torch
@@ -43,6 +43,12 @@ def check_evaluation(module: nn.Module, compute_output: Callable[[], Tensor]) ->
             continue
 
 
+def suspend_compiler() -> AbstractContextManager[Any]:
+    """Run compiled functions eagerly, without the slow import of the compiler."""
+    has_compiler = "torch._dynamo" in sys.modules
+    return torch.compiler.set_stance("force_eager") if has_compiler else nullcontext()
+
+
 @torch.enable_grad()
 def _check_with_autograd(module: nn.Module, compute_output: Callable[[], Tensor]) -> None:
     check_logits(module, compute_output())
@@ -50,9 +56,7 @@ def _check_with_autograd(module: nn.Module, compute_output: Callable[[], Tensor]
 
 def _check_with_tracker(module: nn.Module, compute_output: Callable[[], Tensor]) -> None:
     # `torch.compile` never compiles a function that it has first seen under a dispatch mode.
-    has_compiler = "torch._dynamo" in sys.modules
-    stance = torch.compiler.set_stance("force_eager") if has_compiler else nullcontext()
-    with stance, _ProbabilityTracker() as tracker:
+    with suspend_compiler(), _ProbabilityTracker() as tracker:
         tracker.check_logits(module, compute_output())
 
 

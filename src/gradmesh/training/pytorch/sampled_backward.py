@@ -1,30 +1,37 @@
-"""Runs the forward pass of a module on all rows, and the backward pass on a sample of them."""
+"""Estimates the residuals of all rows, and runs the passes of a module on a sample of them."""
 
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 
 import numpy as np
 import torch
-from torch import Tensor
+from numpy.typing import NDArray
+from torch import Tensor, nn
 from torch.nn.functional import binary_cross_entropy_with_logits
 
 from gradmesh.data.batch import Batch, concatenate_batches
+from gradmesh.training.pytorch.logit_estimates import PILOT_ROW_COUNT, LogitEstimator
 from gradmesh.training.row_sampling import compute_keep_probabilities, draw_rows, has_rare_label
 
 # A smaller module takes little longer for a minibatch than for the selection of its rows.
 MIN_DENSE_SIZE = 1 << 16
 # Matrix products of other shapes round differently.
 _LOGIT_TOLERANCE = 1e-3
+# This limits the weight of a row whose residual is far above its estimate.
+_MIN_PROBABILITY = 0.02
 
 
 class SampledBackward:
     """For the log loss. It turns itself off for a module whose logit depends on more than its row.
 
     Args:
-        compute_logits: Calls the module in training mode.
+        compute_logits: Calls `module` in training mode.
     """
 
-    def __init__(self, compute_logits: Callable[[Batch], Tensor], added_variance: float) -> None:
+    def __init__(
+        self, module: nn.Module, compute_logits: Callable[[Batch], Tensor], added_variance: float
+    ) -> None:
         self._compute_logits = compute_logits
+        self._estimator = LogitEstimator(module, compute_logits)
         self._added_variance = added_variance
         self._is_enabled = True
 
@@ -32,39 +39,74 @@ class SampledBackward:
         self,
         batches: Sequence[Batch],
         seed: Sequence[int],
-        add_gradients: Callable[[], None],
+        add_gradients: Callable[[int], None],
         iterate_batches: Callable[[Sequence[Batch]], Iterable[Batch]] = iter,
     ) -> float | None:
-        """Call `add_gradients` after each backward pass. Their mean estimates that of the
-        `batches` that `iterate_batches` yields.
+        """Call `add_gradients` after each backward pass, with the number of minibatches whose sum
+        of gradients it estimates. Those are the `batches` that `iterate_batches` yields.
 
         Returns:
-            The mean loss of all rows, or None if the caller must discard those gradients, and run
-            the ordinary passes.
+            The mean loss, or None if the caller must discard those gradients, and run the ordinary
+            passes.
         """
         if not (self._is_enabled and has_rare_label(np.concatenate([b.labels for b in batches]))):
             return None
-        with torch.no_grad():
-            outputs = [self._compute_logits(batch) for batch in iterate_batches(batches)]
-        logits, batches = torch.cat(outputs).float(), batches[: len(outputs)]
-        rows = concatenate_batches(batches)
-        sizes = np.array([len(batch.labels) for batch in batches])
-        weights = torch.tensor(np.float32(1 / len(batches) / sizes.repeat(sizes))).to(logits.device)
+        rows, sizes = concatenate_batches(batches), np.array([len(b.labels) for b in batches])
+        logits, variances = self._estimator.estimate_logits(
+            _split_rows(rows, 0, PILOT_ROW_COUNT, sizes.max()),
+            _split_rows(rows, PILOT_ROW_COUNT, sizes.sum(), sizes.max()),
+        )
         labels = torch.tensor(rows.labels, device=logits.device)
-        residuals = (logits.sigmoid() - labels) * weights
+        weights = torch.tensor(np.float32(1 / sizes).repeat(sizes), device=logits.device)
+        # The root mean square of a small residual, if the logit's error is normal.
+        residuals = ((logits + (1 - 2 * labels) * variances).sigmoid() - labels) * weights
         probabilities = compute_keep_probabilities(
             residuals.numpy(force=True), self._added_variance
-        )
+        ).clip(_MIN_PROBABILITY)
         indexes = draw_rows(probabilities, np.random.default_rng(seed))
-        parts = np.array_split(indexes, -(-len(indexes) // sizes.max())) if len(indexes) else []
-        for part in parts:
-            batch = Batch(rows.numeric[part], rows.categorical[part], rows.labels[part])
-            sampled, positions = self._compute_logits(batch), torch.tensor(part).to(logits.device)
-            if not sampled.float().allclose(logits[positions], _LOGIT_TOLERANCE, _LOGIT_TOLERANCE):
-                self._is_enabled = False
-                return None
-            factors = torch.tensor(np.float32(len(parts) / probabilities[part])).to(logits.device)
-            torch.autograd.backward(sampled, (residuals[positions] * factors).to(sampled.dtype))
-            add_gradients()
-        loss = binary_cross_entropy_with_logits(logits, labels, weights, reduction="sum")
-        return float(loss) if parts else None
+        factors = weights / torch.tensor(np.float32(probabilities), device=logits.device)
+        # The sample only corrects these, so the loss of exact logits is exact.
+        losses = binary_cross_entropy_with_logits(logits, labels, reduction="none")
+        correction, used_count = torch.zeros((), device=logits.device), 0
+        for part, count in _pool_rows(indexes, iterate_batches(batches), sizes.max()):
+            if len(part):
+                sampled = self._compute_logits(_select_rows(rows, part)).float()
+                kept = torch.tensor(part, device=logits.device)
+                is_equal = sampled.isclose(logits[kept], _LOGIT_TOLERANCE, _LOGIT_TOLERANCE)
+                if not (is_equal | (variances[kept] != 0)).all():
+                    self._is_enabled = False
+                    return None
+                loss = binary_cross_entropy_with_logits(
+                    sampled, labels[kept], factors[kept], reduction="sum"
+                )
+                torch.autograd.backward(loss)
+                correction += loss.detach() - losses[kept] @ factors[kept]
+            add_gradients(count)
+            used_count += count
+        end = sizes[:used_count].sum()
+        if not (len(indexes) and indexes[0] < end):
+            return None
+        return max(0.0, float(losses[:end] @ weights[:end] + correction) / used_count)
+
+
+def _select_rows(rows: Batch, selection: slice | NDArray[np.intp]) -> Batch:
+    return Batch(rows.numeric[selection], rows.categorical[selection], rows.labels[selection])
+
+
+def _split_rows(rows: Batch, start: int, stop: int, size: int) -> list[Batch]:
+    starts = range(start, min(stop, len(rows.labels)), size)
+    return [_select_rows(rows, slice(first, min(first + size, stop))) for first in starts]
+
+
+def _pool_rows(
+    indexes: NDArray[np.intp], batches: Iterable[Batch], max_size: int
+) -> Iterator[tuple[NDArray[np.intp], int]]:
+    """Yield the `indexes` in `batches` in large parts, each with a count of added minibatches."""
+    start = stop = row_count = batch_count = 0
+    for batch in batches:
+        row_count, batch_count = row_count + len(batch.labels), batch_count + 1
+        stop = int(indexes.searchsorted(row_count))
+        if stop - start > max_size:
+            yield indexes[start : start + max_size], batch_count
+            start, batch_count = start + max_size, 0
+    yield indexes[start:stop], batch_count

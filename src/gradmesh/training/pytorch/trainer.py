@@ -177,7 +177,8 @@ class TorchTrainer:
         size = sum(item.numel() for item in set(flat_module.parameters.values()) - tables)
         if not config.sampling_variance or size < MIN_DENSE_SIZE:
             return None
-        return SampledBackward(partial(_compute_logits, flat_module), config.sampling_variance)
+        compute_logits = partial(_compute_logits, flat_module)
+        return SampledBackward(flat_module.module, compute_logits, config.sampling_variance)
 
     def _run_backward(self, flat_module: FlatModule, batch: Batch) -> Tensor | float:
         """Set the gradients and return the loss."""
