@@ -45,7 +45,10 @@ DEFAULTS = {
     "shape": 1,
     "tile": 128,
     "dense_floor": 1,
-    "center": 0,
+    "stale": 0,
+    "dense_stale": 0,
+    "correct": 0,
+    "table_correct": 0,
     "weight_decay": 0,
     "iterations": 1,
     "table": "row",
@@ -63,12 +66,10 @@ DEFAULTS = {
     "ahead": 0,
     "table_ahead": 0,
     "average": 0,
-    "dense_fraction": 1,
     "local": 1,
     "outer": 1,
     "outer_table": 1,
     "outer_gain": 1,
-    "table_center": 0,
 }
 
 
@@ -180,6 +181,28 @@ class Learner:
         self.kept_fraction = len(indexes) / len(flat)
         return [table, *dense]
 
+    def compute_mixed_gradient(self, rows, step):
+        """The fraction `stale` of the rows is evaluated at the previous model."""
+        settings = self.settings
+        if not (settings.stale and step):
+            return self.compute_gradient(rows[:, int(settings.stale * rows.shape[1]) :])
+        stale_rows, fresh_rows = rows.tensor_split([int(settings.stale * rows.shape[1])], 1)
+        torch.manual_seed(step)
+        fresh = self.compute_gradient(fresh_rows)
+        for parameter, update in zip(self.parameters, self.updates, strict=True):
+            parameter.data += update
+        stale, result = self.compute_gradient(stale_rows), []
+        torch.manual_seed(step)
+        has_correction = settings.correct or settings.table_correct
+        repeated = self.compute_gradient(fresh_rows) if has_correction else fresh
+        for index, parameter in enumerate(self.parameters):
+            parameter.data -= self.updates[index]
+            weight = settings.stale * (settings.dense_stale if index else 1)
+            factor = settings.correct if index else settings.table_correct
+            change = factor * (fresh[index] - repeated[index])
+            result.append(fresh[index].lerp(stale[index] + change, weight))
+        return result
+
     @torch.no_grad()
     def apply_gradient(self, gradients, step):
         settings = self.settings
@@ -262,7 +285,7 @@ def run_trial(values, data):
                 shard[indexes % len(shard)] for shard in shards[site * size : (site + 1) * size]
             ]
             learner.move_ahead(1)
-            pending.append(learner.compute_gradient(torch.stack(rows)))
+            pending.append(learner.compute_mixed_gradient(torch.stack(rows), step))
             learner.move_ahead(-1)
             if len(pending) > settings.delay:
                 learner.apply_gradient(pending.pop(0), step - int(settings.delay))
