@@ -195,5 +195,4 @@ def test_a_leader_that_omits_workers_cannot_end_the_job(rounds):
     simulator = create_simulator(TWENTY, rounds, faults, network=network)
     simulator.run_until_finished()
     assert get_final_state(simulator).entry.term > 2
-    np.testing.assert_allclose(simulator.get_final_models()[0], 1 / 20, rtol=0.02)
-    assert not simulator.audit().violations and {*simulator.audit().missing_workers} <= {*victims}
+    assert_attack_has_failed(simulator)

@@ -112,8 +112,9 @@ def test_a_late_amendment_changes_the_objective():
     assert abs(simulator.get_final_models()[0][3]) < 0.02 / 6
 
 
-def test_the_audited_weight_of_a_departed_worker_is_that_of_an_adaptive_optimizer():
-    simulator = run_simulator("flat", 200, [{"kind": "kill", "workers": [1], "start": 0.8}])
+@pytest.mark.parametrize("start", [0.8, 0.99])
+def test_the_audited_weight_of_a_departed_worker_is_that_of_an_adaptive_optimizer(start):
+    simulator = run_simulator("flat", 200, [{"kind": "kill", "workers": [1], "start": start}])
     model, weights = simulator.get_final_models()[0], simulator.audit().applied_weights
     np.testing.assert_allclose(list(weights.values()), model / model.max(), atol=0.02)
 

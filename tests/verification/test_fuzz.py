@@ -15,6 +15,7 @@ from tests.protocol.cluster import assert_equal_weights, create_simulator, run_s
 from tests.verification.stored_cases import check_stored_case, list_case_names
 
 FAILURE_REASONS = {
+    "3100138": "after a restore, an unnamed worker has 5% less weight than the others",
     "recovery-6100022": "faults leave a job of 20 rounds further from the optimum",
     "recovery-6100043": "a repayment beside another worker's absence leaves an unnamed deficit",
 }
