@@ -2,6 +2,8 @@
 
 import asyncio
 import functools
+import ssl
+import tempfile
 from collections import Counter
 
 import uvloop
@@ -110,6 +112,18 @@ class Mesh:
 async def wait_until(predicate):
     while not predicate():
         await asyncio.sleep(0.005)
+
+
+def create_standard_context(credentials, protocol=ssl.PROTOCOL_TLS_CLIENT):
+    """Return a context of the standard library, which has another build of OpenSSL."""
+    context = ssl.SSLContext(protocol)
+    context.check_hostname, context.verify_mode = False, ssl.CERT_REQUIRED
+    context.verify_flags |= ssl.VERIFY_X509_STRICT
+    context.load_verify_locations(cadata=credentials.authority_pem.decode())
+    with tempfile.NamedTemporaryFile(buffering=0) as file:
+        file.write(credentials.certificate_pem + credentials.private_key_pem)
+        context.load_cert_chain(file.name)
+    return context
 
 
 def run_with_mesh(test):

@@ -12,14 +12,13 @@ import pytest
 
 from gradmesh.transport.certificates import (
     create_authority,
-    create_ssl_context,
     get_identity,
     issue_certificate,
 )
 from gradmesh.transport.errors import LinkError, RefusedError
 from gradmesh.transport.framing import encode_length
 from gradmesh.transport.handshake import check_hello, negotiate_version
-from tests.transport.mesh import HELLO, HOST, run_with_mesh
+from tests.transport.mesh import HELLO, HOST, create_standard_context, run_with_mesh
 
 
 async def send_raw_bytes(address, context, data):
@@ -142,8 +141,7 @@ async def test_only_a_worker_with_mutual_tls_delivers_requests(mesh):
     anonymous = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     anonymous.check_hostname, anonymous.verify_mode = False, ssl.CERT_NONE
     operator, old_tls, worker = (
-        create_ssl_context(issue_certificate(mesh.authority, index), is_server=False)
-        for index in (None, 2, 3)
+        create_standard_context(issue_certificate(mesh.authority, index)) for index in (None, 2, 3)
     )
     old_tls.minimum_version = old_tls.maximum_version = ssl.TLSVersion.TLSv1_2
     for context in (None, anonymous, operator, old_tls):
@@ -163,6 +161,6 @@ async def test_only_a_worker_with_mutual_tls_delivers_requests(mesh):
 @run_with_mesh
 async def test_invalid_greeting_is_refused(mesh, data, expected):
     listener = await mesh.start_worker(1)
-    context = create_ssl_context(issue_certificate(mesh.authority, 0), is_server=False)
+    context = create_standard_context(issue_certificate(mesh.authority, 0))
     await send_raw_bytes(mesh.addresses[1], context, data)
     assert expected in (await listener.failures.get())[1]

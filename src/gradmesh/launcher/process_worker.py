@@ -2,7 +2,6 @@
 
 import asyncio
 import random
-import ssl
 import time
 from collections.abc import Callable
 from functools import partial
@@ -17,6 +16,7 @@ from gradmesh.protocol import Compute
 from gradmesh.simulation.fault_schedule import FaultSchedule
 from gradmesh.transport.connection import Connection
 from gradmesh.transport.endpoint import Endpoint
+from gradmesh.transport.tls import TlsContext
 from gradmesh.worker.components import WorkerComponents
 from gradmesh.worker.driver import WorkerDriver
 
@@ -62,7 +62,7 @@ class CuttingConnection(Connection):
     """Breaks in the middle of a frame whenever `sample_cut` returns True."""
 
     def __init__(
-        self, context: ssl.SSLContext, max_frame_bytes: int, sample_cut: Callable[[], bool]
+        self, context: TlsContext, max_frame_bytes: int, sample_cut: Callable[[], bool]
     ) -> None:
         super().__init__(context, max_frame_bytes)
         self._sample_cut = sample_cut
@@ -90,7 +90,7 @@ class FaultyEndpoint(Endpoint):
     def send_reply(self, peer: int, payload: bytes | Chunks) -> None:
         self._send_copies(super().send_reply, peer, payload)
 
-    def create_connection(self, context: ssl.SSLContext, max_frame_bytes: int) -> Connection:
+    def create_connection(self, context: TlsContext, max_frame_bytes: int) -> Connection:
         return CuttingConnection(
             context, max_frame_bytes, lambda: self._schedule.get_current().sample_cut(self._rng)
         )

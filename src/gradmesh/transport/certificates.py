@@ -1,9 +1,7 @@
 """The job's certificate authority, the identities that it issues, and its signatures."""
 
 import hashlib
-import os
 import secrets
-import ssl
 from dataclasses import dataclass, field
 from datetime import UTC, datetime, timedelta
 from functools import lru_cache
@@ -20,6 +18,7 @@ from cryptography.hazmat.primitives.serialization import (
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from gradmesh.errors import GradmeshError, InputError
+from gradmesh.transport.tls import TlsContext, create_tls_settings
 
 AUTHORITY_LIFETIME = timedelta(days=3650)
 CERTIFICATE_LIFETIME = timedelta(days=730)
@@ -196,28 +195,18 @@ def verify_signature(authority_pem: bytes, domain: str, data: bytes, signature: 
 
 
 @lru_cache(maxsize=4)
-def create_ssl_context(credentials: Credentials, *, is_server: bool) -> ssl.SSLContext:
+def create_ssl_context(credentials: Credentials, *, is_server: bool) -> TlsContext:
     """Return a shared context for mutual TLS 1.3 that trusts only the job's authority."""
-    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER if is_server else ssl.PROTOCOL_TLS_CLIENT)
-    context.minimum_version = ssl.TLSVersion.TLSv1_3
-    # A peer is identified by the worker index in its certificate, not by its host name.
-    context.check_hostname = False
-    context.verify_mode = ssl.CERT_REQUIRED
-    if is_server:
-        # A resumed session would skip the check of the certificate's expiry.
-        context.num_tickets = 0
-    # The ssl module loads a key only from a path; an anonymous memory file keeps it off the disk.
-    with open(os.memfd_create("gradmesh-credentials"), "wb", buffering=0) as file:
-        file.write(b"\n".join((credentials.certificate_pem, credentials.private_key_pem)))
-        try:
-            context.load_cert_chain(f"/proc/self/fd/{file.fileno()}")
-            context.load_verify_locations(cadata=credentials.authority_pem.decode())
-        except (ssl.SSLError, ValueError) as error:
-            raise InputError(
-                f"The certificate, private key and authority cannot be loaded together ({error}). "
-                "Copy the whole kit again."
-            ) from None
-    return context
+    pems = credentials.authority_pem, credentials.certificate_pem
+    try:
+        authority, certificate = map(_load_certificate, pems)
+        settings = create_tls_settings(authority, certificate, load_private_key(credentials))
+    except (ValueError, TypeError, UnsupportedAlgorithm) as error:
+        raise InputError(
+            f"The certificate, private key and authority cannot be loaded together ({error}). "
+            "Copy the whole kit again."
+        ) from None
+    return TlsContext(settings, is_server)
 
 
 def _load_certificate(pem: bytes) -> x509.Certificate:

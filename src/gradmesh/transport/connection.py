@@ -5,7 +5,6 @@ Its owner awaits `wait_for_certificate`, exchanges handshake frames, and then aw
 
 import asyncio
 import socket
-import ssl
 import time
 from collections import deque
 from collections.abc import Callable, Iterator
@@ -14,9 +13,9 @@ from typing import cast
 
 from gradmesh.arrays import Buffer
 from gradmesh.chunks import Chunks
-from gradmesh.transport.errors import LinkError
+from gradmesh.transport.errors import LinkError, TlsError
 from gradmesh.transport.framing import SLICE_BYTES, FrameParser, encode_length, split_bulk_frame
-from gradmesh.transport.tls import MAX_BYTES_PER_KEY, TlsStream
+from gradmesh.transport.tls import MAX_BYTES_PER_KEY, TlsContext, TlsStream
 
 DEFAULT_USER_TIMEOUT_SECONDS = 10.0
 _MIN_QUEUE_BYTES = 1024 * 1024
@@ -58,7 +57,7 @@ class Connection(asyncio.Protocol):
             silently or stopped reading is disconnected. Set it before the socket connects.
     """
 
-    def __init__(self, context: ssl.SSLContext, max_frame_bytes: int) -> None:
+    def __init__(self, context: TlsContext, max_frame_bytes: int) -> None:
         self.max_frame_bytes = max_frame_bytes
         self.user_timeout_seconds = DEFAULT_USER_TIMEOUT_SECONDS
         self.last_active_time = time.monotonic()
@@ -169,15 +168,15 @@ class Connection(asyncio.Protocol):
         try:
             for record in self._tls.decrypt(data):
                 self._parser.feed(record)
-        except ssl.SSLError as cause:
+        except TlsError as cause:
             # The output is the alert that tells the peer why.
-            self._flush_tls()
+            self._write_ciphertext(self._tls.read_output())
             error = LinkError(f"TLS failed: {cause}")
-            error.__cause__ = cause
+            error.__cause__ = cause.with_traceback(None)
             self.close(error)
             return
-        self._flush_tls()
         if self._handle_frame is None:
+            self._write_ciphertext(self._tls.read_output())
             self._state_changed.set()
         else:
             self._deliver_frames(self._handle_frame, len(data))
@@ -253,13 +252,11 @@ class Connection(asyncio.Protocol):
             self._queued_bytes -= len(self._bulk_queue.popleft()) + _FRAME_OVERHEAD_BYTES
 
     def _send_plaintext(self, data: bytes | memoryview) -> None:
-        if self._error is None:
-            self._tls.encrypt(data)
-            self._flush_tls()
+        if self._error is None and data:
+            self._write_ciphertext(self._tls.encrypt(data))
             if self._tls.sent_bytes > MAX_BYTES_PER_KEY:
                 self.close(LinkError("The connection was closed to replace its TLS keys."))
 
-    def _flush_tls(self) -> None:
-        ciphertext = self._tls.read_output()
+    def _write_ciphertext(self, ciphertext: bytes) -> None:
         if ciphertext and self._transport is not None and not self._transport.is_closing():
             self._transport.write(ciphertext)

@@ -32,7 +32,7 @@ async def query_worker(
     try:
         await connect_socket(connection, address, timeout)
         async with asyncio.timeout(timeout):
-            await handshake.greet_listener(connection, address, expected_index, is_control=True)
+            await handshake.greet_listener(connection, expected_index, is_control=True)
             connection.send_frame(payload)
             await connection.serve(store_reply, timeout)
     except LinkError as error:

@@ -8,7 +8,6 @@ Every method must be called on the event loop's thread. No handler method is cal
 import asyncio
 import os
 import resource
-import ssl
 import time
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
@@ -26,6 +25,7 @@ from gradmesh.transport.errors import LinkError, RefusedError, UnexpectedPeerErr
 from gradmesh.transport.framing import FrameTooLargeError
 from gradmesh.transport.handshake import Address, Handshake, Hello, connect_socket
 from gradmesh.transport.pool import ConnectionPool
+from gradmesh.transport.tls import TlsContext
 
 _MAX_DESCRIPTOR_LIMIT = 65_536
 # At the descriptor limit, only this many unauthenticated connections displace authenticated ones.
@@ -199,11 +199,11 @@ class Endpoint:
         for pool in (self._outbound, self._inbound, self._transient):
             pool.close_all()
 
-    def create_connection(self, context: ssl.SSLContext, max_frame_bytes: int) -> Connection:
+    def create_connection(self, context: TlsContext, max_frame_bytes: int) -> Connection:
         """Override this to use a subclass of `Connection`."""
         return Connection(context, max_frame_bytes)
 
-    def _prepare_connection(self, context: ssl.SSLContext) -> Connection:
+    def _prepare_connection(self, context: TlsContext) -> Connection:
         connection = self.create_connection(context, self._max_frame_bytes)
         connection.user_timeout_seconds = self._limits.user_timeout_seconds
         return connection
@@ -236,7 +236,7 @@ class Endpoint:
                 raise LinkError(f"Worker {peer} has no address that this worker may dial.")
             await connect_socket(connection, address, limits.connect_seconds)
             async with self._limit_handshake_time():
-                await self._handshake.greet_listener(connection, address, peer, is_control=False)
+                await self._handshake.greet_listener(connection, peer, is_control=False)
             is_established = True
             handle_reply = partial(self._handler.handle_reply, peer)
             handle_partial_reply = partial(self._handler.handle_partial_message, peer, True)

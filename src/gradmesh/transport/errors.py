@@ -11,6 +11,14 @@ class LinkTimeoutError(LinkError):
     """The peer has neither answered nor refused the connection within the timeout."""
 
 
+class TlsError(LinkError):
+    """`certificate_pem` is that of a listener, if the local handshake failed after its arrival."""
+
+    def __init__(self, reason: str, certificate_pem: bytes | None = None) -> None:
+        super().__init__(reason)
+        self.certificate_pem = certificate_pem
+
+
 class RefusedError(LinkError):
     """The handshake failed for a reason that a retry does not remove."""
 

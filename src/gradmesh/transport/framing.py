@@ -51,7 +51,7 @@ class FrameParser:
 
     def __init__(self, max_frame_bytes: int = HANDSHAKE_FRAME_BYTES) -> None:
         self.max_frame_bytes = max_frame_bytes
-        self._chunks: deque[memoryview] = deque()
+        self._chunks: deque[Buffer] = deque()
         # Unlike join() or bytes(bytearray), BytesIO.getvalue() makes no second copy.
         self._partial = io.BytesIO()
         self._prefix: int | None = None
@@ -63,7 +63,7 @@ class FrameParser:
         return self._prefix is not None or bool(self._bulk)
 
     def feed(self, data: bytes) -> None:
-        self._chunks.append(memoryview(data))
+        self._chunks.append(data)
 
     def read_frame(self) -> Buffer | None:
         """Return the next payload, or None if it is incomplete."""
@@ -103,19 +103,22 @@ class FrameParser:
         return True
 
     def _read_slice(self) -> bool:
-        end = min((self._bulk_offset // SLICE_BYTES + 1) * SLICE_BYTES, len(self._bulk))
-        while self._chunks and self._bulk_offset < end:
-            chunk = self._take_chunk(end - self._bulk_offset)
-            self._bulk[self._bulk_offset : self._bulk_offset + len(chunk)] = chunk
-            self._bulk_offset += len(chunk)
-        return self._bulk_offset == end
+        chunks, bulk, offset = self._chunks, self._bulk, self._bulk_offset
+        end = min((offset // SLICE_BYTES + 1) * SLICE_BYTES, len(bulk))
+        while chunks and offset < end:
+            chunk = self._take_chunk(end - offset)
+            start, offset = offset, offset + len(chunk)
+            bulk[start:offset] = chunk
+        self._bulk_offset = offset
+        return offset == end
 
-    def _take_chunk(self, max_bytes: int) -> memoryview:
+    def _take_chunk(self, max_bytes: int) -> Buffer:
         chunk = self._chunks.popleft()
         if len(chunk) <= max_bytes:
             return chunk
-        self._chunks.appendleft(chunk[max_bytes:])
-        return chunk[:max_bytes]
+        view = memoryview(chunk)
+        self._chunks.appendleft(view[max_bytes:])
+        return view[:max_bytes]
 
     def _read_exactly(self, size: int) -> bytes | None:
         while missing_bytes := size - self._partial.tell():

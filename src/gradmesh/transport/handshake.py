@@ -6,7 +6,6 @@ so that both sides can report both values. No payload is sent or delivered befor
 
 import asyncio
 import socket
-import ssl
 from collections.abc import Callable
 from contextlib import suppress
 
@@ -21,7 +20,13 @@ from gradmesh.transport.certificates import (
     get_identity,
 )
 from gradmesh.transport.connection import Connection
-from gradmesh.transport.errors import LinkError, LinkTimeoutError, RefusedError, UnexpectedPeerError
+from gradmesh.transport.errors import (
+    LinkError,
+    LinkTimeoutError,
+    RefusedError,
+    TlsError,
+    UnexpectedPeerError,
+)
 from gradmesh.transport.resolver import resolve_host
 
 Address = tuple[str, int]
@@ -135,7 +140,7 @@ class Handshake:
         self._is_authorized = is_authorized
 
     async def greet_listener(
-        self, connection: Connection, address: Address, expected_index: int, *, is_control: bool
+        self, connection: Connection, expected_index: int, *, is_control: bool
     ) -> None:
         """Run the dialer's side on a connected socket."""
         try:
@@ -151,8 +156,8 @@ class Handshake:
             connection.send_handshake_frame(msgspec.json.encode(_Greeting(self._hello, is_control)))
             greeting = await _receive_greeting(connection)
         except LinkError as error:
-            if isinstance(error.__cause__, ssl.SSLError):
-                raise await self._explain_tls_error(error.__cause__, address) from None
+            if isinstance(error.__cause__, TlsError):
+                raise self._explain_tls_error(error.__cause__) from None
             raise
         check_hello(self._hello, greeting.hello, is_control=is_control)
         if not greeting.is_peer_authorized:
@@ -175,10 +180,8 @@ class Handshake:
     def is_member(self, identity: Identity) -> bool:
         return identity.index is None or self._is_authorized(identity.index)
 
-    async def _explain_tls_error(self, error: ssl.SSLError, address: Address) -> LinkError:
-        certificate_pem = self._credentials.certificate_pem
-        if isinstance(error, ssl.SSLCertVerificationError):
-            certificate_pem = await _fetch_unverified_certificate(address)
+    def _explain_tls_error(self, error: TlsError) -> LinkError:
+        certificate_pem = error.certificate_pem or self._credentials.certificate_pem
         try:
             problem = find_certificate_problem(certificate_pem, self._credentials.authority_pem)
         except ValueError:
@@ -195,22 +198,6 @@ async def _receive_greeting(connection: Connection) -> _Greeting:
         return _decode_greeting(await connection.receive_handshake_frame())
     except msgspec.DecodeError as error:
         raise RefusedError(f"The peer's greeting is invalid: {error}. {_VERSION_REMEDY}") from None
-
-
-async def _fetch_unverified_certificate(address: Address) -> bytes:
-    """Connect again, because the ssl module does not expose a certificate that it rejected.
-
-    The connection carries no credentials and no data, and the result is used only in a message.
-    """
-    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
-    context.check_hostname = False
-    context.verify_mode = ssl.CERT_NONE
-    connection = Connection(context, max_frame_bytes=0)
-    try:
-        await connect_socket(connection, address, timeout=10)
-        return await connection.wait_for_certificate()
-    finally:
-        connection.close()
 
 
 def _create_revocation_error(identity: Identity, refusing_worker: str) -> RefusedError:

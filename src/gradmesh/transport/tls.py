@@ -1,21 +1,31 @@
 """TLS over memory buffers. This module does no I/O.
 
 The event loop's own TLS hides a socket until its handshake succeeds, so such sockets could not be
-counted, closed or diagnosed. journal/transport.md compares the two.
+counted, closed or diagnosed. pyOpenSSL uses the recent OpenSSL of `cryptography`, whose handshakes
+and ciphers are faster than those of many systems. journal/transport.md has the comparisons.
 """
 
-import ssl
 import sys
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
+from typing import NamedTuple
+
+from cryptography import x509
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from cryptography.hazmat.primitives.serialization import Encoding
+from OpenSSL import SSL, crypto
+
+from gradmesh.arrays import Buffer
+from gradmesh.transport.errors import TlsError
 
 _RECORD_BYTES = 16384
-# A `MemoryBIO` never shrinks, so each gets about one record at a time. This leaves room for the
-# header, the content type and the authentication tag.
-_SEALED_RECORD_BYTES = _RECORD_BYTES + 22
-# RFC 8446, section 5.5, allows 2**38.5 bytes for one AES-GCM key. The ssl module cannot update one.
+_HEADER_BYTES = 5
+# RFC 8446, section 5.5, allows 2**38.5 bytes for one AES-GCM key. pyOpenSSL cannot update one.
 MAX_BYTES_PER_KEY = 2**38
 _SWITCH_INTERVAL_SECONDS = 0.0001
+# SSL_MODE_ENABLE_PARTIAL_WRITE, with which each write returns after one record.
+_PARTIAL_WRITE_MODE = 1
+_CIPHER_SUITES = b"TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384:TLS_CHACHA20_POLY1305_SHA256"
 
 
 @contextmanager
@@ -32,54 +42,113 @@ def shorten_switch_interval() -> Iterator[None]:
         sys.setswitchinterval(previous_seconds)
 
 
-class TlsStream:
-    """Call `read_output` after every other call, also after one that raised `ssl.SSLError`."""
+class TlsContext(NamedTuple):
+    settings: SSL.Context
+    is_server: bool
 
-    def __init__(self, context: ssl.SSLContext) -> None:
+
+def create_tls_settings(
+    authority: x509.Certificate, certificate: x509.Certificate, key: Ed25519PrivateKey
+) -> SSL.Context:
+    """Require mutual TLS 1.3, and trust only `authority`. Raise ValueError for a wrong `key`.
+
+    No host name is checked: a peer is identified by the worker index in its certificate.
+    """
+    settings = SSL.Context(SSL.TLS_METHOD)
+    settings.set_min_proto_version(SSL.TLS1_3_VERSION)
+    settings.set_tls13_ciphersuites(_CIPHER_SUITES)
+    settings.set_verify(SSL.VERIFY_PEER | SSL.VERIFY_FAIL_IF_NO_PEER_CERT)
+    # A resumed session would skip the check of the certificate's expiry.
+    settings.set_options(SSL.OP_NO_TICKET)
+    settings.set_session_cache_mode(SSL.SESS_CACHE_OFF)
+    settings.clear_mode(_PARTIAL_WRITE_MODE)
+    store = settings.get_cert_store()
+    assert store is not None
+    try:
+        store.add_cert(crypto.X509.from_cryptography(authority))
+        settings.use_certificate(certificate)
+        settings.use_privatekey(key)
+        settings.check_privatekey()
+    except (SSL.Error, crypto.Error) as error:
+        raise ValueError(_describe_error(error)) from None
+    return settings
+
+
+class TlsStream:
+    """`peer_certificate_pem` is None until the handshake has verified it."""
+
+    def __init__(self, context: TlsContext) -> None:
         self.peer_certificate_pem: bytes | None = None
         self.sent_bytes = 0
-        self._input = ssl.MemoryBIO()
-        self._output = ssl.MemoryBIO()
-        self._sealed_records: list[bytes] = []
-        is_server = context.protocol == ssl.PROTOCOL_TLS_SERVER
-        self._session = context.wrap_bio(self._input, self._output, server_side=is_server)
+        self._session = SSL.Connection(context.settings)
+        if context.is_server:
+            self._session.set_accept_state()
+        else:
+            self._session.set_connect_state()
+        # The start of the next record's header, or the bytes that the current record lacks.
+        self._header, self._missing_bytes = b"", 0
 
     def decrypt(self, ciphertext: bytes) -> list[bytes]:
         """Advance the handshake, and return the plaintext of the records that are complete."""
-        records = []
-        remaining, source = memoryview(ciphertext), self._input
-        while True:
-            if remaining and (size := _SEALED_RECORD_BYTES - source.pending) > 0:
-                source.write(remaining[:size])
-                remaining = remaining[size:]
-            try:
-                if self.peer_certificate_pem is None:
-                    self._complete_handshake()
-                elif record := self._session.read(_RECORD_BYTES):
-                    records.append(record)
-                else:
-                    raise ssl.SSLZeroReturnError("The peer ended the TLS session.")
-            except ssl.SSLWantReadError:
-                pass
-            if not remaining and not source.pending:
-                return records
+        session, records, record_count = self._session, [], self._count_records(ciphertext)
+        try:
+            if ciphertext:
+                session.bio_write(ciphertext)
+            if self.peer_certificate_pem is None:
+                session.do_handshake()
+                certificate = session.get_peer_certificate(as_cryptography=True)
+                assert certificate is not None
+                self.peer_certificate_pem = certificate.public_bytes(Encoding.PEM)
+            for _ in range(record_count):
+                records.append(session.recv(_RECORD_BYTES))
+        except SSL.WantReadError:
+            pass
+        except SSL.Error as error:
+            raise TlsError(_describe_error(error), self._get_rejected_certificate()) from None
+        return records
 
-    def encrypt(self, plaintext: bytes | memoryview) -> None:
-        view = memoryview(plaintext)
-        for start in range(0, len(view), _RECORD_BYTES):
-            self._session.write(view[start : start + _RECORD_BYTES])
-            self._sealed_records.append(self._output.read())
+    def encrypt(self, plaintext: Buffer) -> bytes:
+        """Return the records. Valid only after the handshake."""
+        self._session.send(plaintext)
+        # This is far above the 22 bytes that each record adds.
+        ciphertext = self._session.bio_read(len(plaintext) + len(plaintext) // 256 + 256)
+        self.sent_bytes += len(ciphertext)
+        return ciphertext
 
     def read_output(self) -> bytes:
-        """Return the ciphertext that is waiting to be sent."""
-        records, self._sealed_records = self._sealed_records, []
-        if self._output.pending:
-            records.append(self._output.read())
-        output = b"".join(records)
-        self.sent_bytes += len(output)
-        return output
+        """Return the handshake messages or the alert that `decrypt` has produced."""
+        parts = []
+        with suppress(SSL.WantReadError):
+            while True:
+                parts.append(self._session.bio_read(_RECORD_BYTES))
+        return b"".join(parts)
 
-    def _complete_handshake(self) -> None:
-        self._session.do_handshake()
-        certificate = self._session.getpeercert(binary_form=True) or b""
-        self.peer_certificate_pem = ssl.DER_cert_to_PEM_cert(certificate).encode()
+    def _count_records(self, ciphertext: bytes) -> int:
+        """Return how many end in `ciphertext`, to save the exception of one read too many."""
+        offset, size = self._missing_bytes, len(ciphertext)
+        record_count = int(0 < offset <= size)
+        while offset < size:
+            end = offset + _HEADER_BYTES - len(self._header)
+            self._header += ciphertext[offset:end]
+            if end > size:
+                offset = size
+                break
+            offset, self._header = end + int.from_bytes(self._header[3:]), b""
+            record_count += offset <= size
+        self._missing_bytes = offset - size
+        return record_count
+
+    def _get_rejected_certificate(self) -> bytes | None:
+        """Only a client retains the certificate that it has rejected."""
+        with suppress(ValueError, x509.InvalidVersion):
+            if self.peer_certificate_pem is None:
+                for certificate in self._session.get_peer_cert_chain(as_cryptography=True) or ():
+                    return certificate.public_bytes(Encoding.PEM)
+        return None
+
+
+def _describe_error(error: Exception) -> str:
+    """The argument of an OpenSSL error is a list of libraries, functions and reasons."""
+    if error.args and isinstance(error.args[0], list):
+        return ", ".join(reason for *_, reason in error.args[0])
+    return "the peer ended the TLS session"
