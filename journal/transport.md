@@ -32,6 +32,27 @@ Wrong guess: I expected a large saving in memory for each connection. After one 
 57 KiB against 69 KiB for each end. A handshake costs 10 ms of CPU for both ends either way. Session
 resumption was not built, because it would skip the check of a certificate's expiry.
 
+## TLS: `ssl`, or pyOpenSSL
+
+Dense 40M rounds move about 100 MB each way through every worker, and a start of 1,000 workers has thousands of handshakes. `benchmarks.performance.transport_cost` has that pattern.
+Figures are CPU time of both ends on 3 cores, with a load average of 30 to 50 on the machine, from alternating runs.
+
+| | Handshake, ms | 300 B and its reply, us | 1 MB messages, s/GB | MB/s each way beside a thread that holds the GIL |
+|---|---|---|---|---|
+| `ssl`, with the system's OpenSSL 3.0 | 11.5 to 16.9 | 48 to 63 | 2.2 to 2.8 | 47 |
+| **pyOpenSSL, with the OpenSSL 4.1 in `cryptography` (chosen)** | 4.6 to 6.1 | 62 to 82 | 1.9 to 2.4 | 67 to 76 |
+| The same through its private bindings, with one buffer for each read | 4.6 to 6.5 | 60 to 75 | 1.8 to 2.2 | 83 |
+
+A handshake's saving pays for about 1,000 small messages. A connection that lasts longer than that costs a few percent more in a small job, where the protocol's own time for a message is far larger.
+The private bindings gain 10%, which is not worth a dependency on them. pyOpenSSL also lets the dialer read a certificate that it has rejected, and loads a key from memory.
+
+Wrong guess: that the cipher was the cost. The new build has AES-GCM at 0.1 s/GB for each end instead of 0.45, and it is now 9% of a profile. Copies are 25%, the interpreter 28% and the kernel 23%.
+There are 11 copies in the process, 8 of them inside OpenSSL's memory buffers and their Python wrapper. Encrypting 16 to 256 KiB at a time made no difference, and neither did one slice for each iteration of the loop instead of four.
+`AESGCM.encrypt_into` takes 0.23 s/GB on records of 16 KiB, against 0.4 to 0.5 for each end here. So a record layer of our own would approach 1.2 s/GB, and save 0.08 s of one core in such a round. I did not build it:
+one event loop already moves 430 to 490 MB/s each way beside a PyTorch thread, which is over three times a link of 1 Gbit/s.
+
+A control message overtakes only what is still in the sender's process. With saturated event loops it took a median of 20 to 30 ms, and at most 150, behind the bytes in the receiver's socket buffers.
+
 ## Frames
 
 The parser collects a frame in a `BytesIO`, whose `getvalue` does not copy. Joining a list of chunks
@@ -48,8 +69,7 @@ values. A certificate that TLS rejects is not exposed by the `ssl` module. Optio
 
 - a plaintext banner before TLS: the port would no longer speak standard TLS;
 - `SSLObject._sslobj.get_unverified_chain`: private in Python 3.11;
-- **a second, unverified connection that only reads the certificate (chosen).** It carries no
-  credentials and no data, and runs only after a refusal, which is retried after 2 s.
+- a second, unverified connection that only reads the certificate, which was used until pyOpenSSL made it unnecessary.
 
 The listener does not report a failed TLS handshake: it has no authenticated peer to name, and port
 scanners would fill its log. The dialer reports it.
