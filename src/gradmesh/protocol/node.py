@@ -22,6 +22,7 @@ from gradmesh.protocol.overlay.links import Link, LinkTable
 from gradmesh.protocol.overlay.notices import NoticeBoard
 from gradmesh.protocol.overlay.rejoining import RejoinRequest
 from gradmesh.protocol.overlay.replication import Replicator
+from gradmesh.protocol.overlay.stripes import StripeExchange
 from gradmesh.protocol.overlay.timeouts import Timeouts
 from gradmesh.protocol.progress.completion import Completion
 from gradmesh.protocol.progress.follower import Follower, StartVerifier
@@ -83,7 +84,9 @@ class Node:
         self.job_log = job_log = JobLog(settings, membership, state, store, emit)
         self._log, self._committer = job_log.log, job_log.committer
         self.links = links = LinkTable(incarnation, network.link_timeout_seconds)
-        self._vectors = vectors = VectorExchange(links, self._log.head)
+        max_bytes = messages.compute_max_packet_bytes(job_log.owner.parameter_count)
+        stripes = StripeExchange(links, max_bytes, incarnation)
+        self._vectors = vectors = VectorExchange(links, self._log.head, stripes)
         self._files = files = CheckpointFiles(store, links, emit)
         self._follower = Follower(
             job_log, verifier, store, files, verify_start, emit, self._handle_head
@@ -306,6 +309,8 @@ class Node:
                 link.needs_packet |= link.head.is_newer_than(self._log.head)
             case messages.VectorCopy():
                 self._vectors.receive_copy(link, message, self.roles.router.parent)
+            case messages.StripeState() | messages.VectorStripe():
+                self._vectors.stripes.receive_message(link, message, now)
             case PeerState():
                 link.state = message
                 self.completion.finished_mask |= decode_mask(message.finished) & ~(1 << self.index)

@@ -55,7 +55,7 @@ class Outbox:
             self._offered = offered
             links.mark_due(links.live_links)
         self.replicator.select_source(router.parent, now, is_waiting=self.waits.is_waiting)
-        self.vectors.update_requests(now)
+        self.vectors.update_requests(router.parent, now)
         links.probe_unacknowledged_links(now)
         for link in list(links.due_links):
             if link in links.live_links or (link.is_dialed and links.is_responsive(link.peer, now)):
@@ -87,7 +87,12 @@ class Outbox:
         link.offer_message("state", state, state)
         self.gossip.offer_notices(link)
         if link.state.is_pulling and link in self.links.live_links:
-            self.replicator.offer_entries(link, is_root=link.peer in roles.copy_receivers)
+            self.replicator.offer_entries(
+                link,
+                is_root=link.peer in roles.copy_receivers,
+                has_stripes=roles.router.shares_stripes(link),
+            )
+        self.vectors.stripes.offer_stripes(link, is_initiator=link in roles.router.stripe_links)
         self.vectors.answer_requests(link)
         self.checker.offer_inputs(link)
         roles.offer_messages(link)

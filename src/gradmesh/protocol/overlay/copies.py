@@ -12,6 +12,7 @@ from dataclasses import dataclass, field
 from msgspec.structs import replace
 
 from gradmesh.protocol.overlay.links import Link, LinkTable
+from gradmesh.protocol.overlay.stripes import StripeExchange
 from gradmesh.protocol.wire.entries import Entry, EntryId
 from gradmesh.protocol.wire.messages import Entries, Message, ProposalInput, VectorCopy
 from gradmesh.protocol.wire.vectors import Vector
@@ -53,20 +54,24 @@ class VectorExchange:
     """Its state for a round is discarded with the round's next entry.
 
     Attributes:
-        total: The probable vector of the next entry, which children get before that is certified.
-        deadline: The time at which `update_requests` must be called again.
+        stripes: Has the probable vector of the next entry, which spreads before that is certified.
     """
 
-    def __init__(self, links: LinkTable, head: EntryId) -> None:
+    def __init__(self, links: LinkTable, head: EntryId, stripes: StripeExchange) -> None:
         self._links = links
         self._head = head
         self._peers: dict[Link, _Peer] = {}
         self._own: dict[bytes, VectorCopy] = {}
-        self.total: Vector | None = None
-        self.deadline = math.inf
+        self._request_at = math.inf
+        self.stripes = stripes
+
+    @property
+    def deadline(self) -> float:
+        """The time at which `update_requests` must be called again."""
+        return min(self._request_at, self.stripes.deadline)
 
     def start_round(self, head: EntryId) -> None:
-        self._head, self.total = head, None
+        self._head = head
         self._own = {key: copy for key, copy in self._own.items() if copy.index >= head.index}
         for link, peer in list(self._peers.items()):
             peer.held = {key: item for key, item in peer.held.items() if item.head >= head}
@@ -96,9 +101,13 @@ class VectorExchange:
     def set_total(self, vector: Vector | None) -> None:
         if vector:
             self.add_vector(vector)
-        if vector and not self.total:
-            self.total = vector
-            self._links.mark_due(self._links.live_links)
+            self.stripes.set_total(vector, self._head.index)
+
+    def offer_total(self, link: Link) -> None:
+        """Stripes would cost a child in another site a round trip each, so it gets all at once."""
+        total = self.stripes.total
+        if total and total.vector and total.index == self._head.index == link.head.index:
+            self.offer_copy(link, total.vector, is_total=True)
 
     def offer_copy(self, link: Link, vector: Vector, *, is_total: bool = False) -> None:
         """The announcement overtakes the copy, so the receiver knows that it need not ask."""
@@ -113,7 +122,7 @@ class VectorExchange:
             self.offer_copy(link, vector)
 
     def has_offered(self, link: Link, vector: Vector) -> bool:
-        return link.get_key(vector.digest) is not None
+        return link.get_key(vector.digest) is not None or self.stripes.has_offered(link, vector)
 
     def offer_detached(
         self, link: Link, slot: Hashable, key: Hashable, message: Entries | ProposalInput
@@ -145,8 +154,8 @@ class VectorExchange:
         held_digests = self._list_held_digests()
         for digest in [key for key in peer.copies if key not in held_digests][:-_COPIES_PER_LINK]:
             del peer.copies[digest]
-        if copy.is_total and link is parent and copy.index == self._head.index:
-            self.set_total(copy.vector)
+        if copy.vector and copy.is_total and link is parent and copy.index == self._head.index:
+            self.stripes.set_total(copy.vector, copy.index)
 
     def hold_message(self, link: Link, message: Message, request_at: float) -> bool:
         """Return False if `message` is not detached."""
@@ -179,8 +188,9 @@ class VectorExchange:
                 message = _map_vectors(item.message, lambda v: vectors.get(v.reference, v))
                 yield link, message, lambda p=peer, s=slot: p.held.pop(s, None)  # type: ignore[misc]
 
-    def update_requests(self, now: float) -> None:
-        self.deadline = math.inf
+    def update_requests(self, parent: Link | None, now: float) -> None:
+        self.stripes.poll(parent, self._head.index, now)
+        self._request_at = math.inf
         if not any(peer.held or peer.missing for peer in self._peers.values()):
             return
         vectors, live_links = self._collect_vectors(), self._links.live_links
@@ -190,10 +200,12 @@ class VectorExchange:
             missing: dict[bytes, None] = {}
             for item in peer.held.values():
                 for digest in (key for key in item.digests if key not in vectors):
+                    if self.stripes.is_fetching(link, digest):
+                        continue
                     if now >= item.request_at or digest not in announced:
                         missing[digest] = None
                     else:
-                        self.deadline = min(self.deadline, item.request_at)
+                        self._request_at = min(self._request_at, item.request_at)
             if peer.missing != tuple(missing):
                 peer.missing = tuple(missing)
                 self._links.mark_due([link])
@@ -210,7 +222,10 @@ class VectorExchange:
 
     def _collect_vectors(self) -> dict[bytes, Vector]:
         groups = self._own, *(peer.copies for peer in self._peers.values())
-        return {key: copy.vector for group in groups for key, copy in group.items() if copy.vector}
+        vectors = {k: copy.vector for group in groups for k, copy in group.items() if copy.vector}
+        if total := self.stripes.total and self.stripes.total.vector:
+            vectors[total.digest] = total
+        return vectors
 
 
 def _map_vectors(

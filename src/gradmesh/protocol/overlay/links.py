@@ -19,12 +19,19 @@ from gradmesh.chunks import MIN_CHUNK_BYTES
 from gradmesh.protocol.wire.actions import Send
 from gradmesh.protocol.wire.entries import EntryId
 from gradmesh.protocol.wire.masks import decode_mask
-from gradmesh.protocol.wire.messages import Message, Packet, PeerState, Proposal, Submission
+from gradmesh.protocol.wire.messages import (
+    Message,
+    Packet,
+    PeerState,
+    Proposal,
+    StripeState,
+    Submission,
+)
 
 _REPEATED_ACKNOWLEDGMENT_COUNT = 64
 _TIMED_PROBE_COUNT = 8
 # A delayed message of these types must not replace a later one.
-_ORDERED_TYPES = (PeerState, Submission, Proposal)
+_ORDERED_TYPES = (PeerState, Submission, Proposal, StripeState)
 UNKNOWN_STATE = PeerState(term=-1)
 
 

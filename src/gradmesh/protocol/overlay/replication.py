@@ -90,11 +90,15 @@ class Replicator:
         if self.source is not previous:
             links.mark_due(filter(None, [previous, self.source]))
 
-    def offer_entries(self, link: Link, *, is_root: bool) -> None:
-        """A peer that `is_root` computes the vector of each new entry itself."""
-        log, peer_head = self._log, link.head
-        if (total := self._vectors.total) and peer_head == log.public_head and not is_root:
-            self._vectors.offer_copy(link, total, is_total=True)
+    def offer_entries(self, link: Link, *, is_root: bool, has_stripes: bool) -> None:
+        """A peer that `is_root` computes each new entry's vector. Another may fetch its stripes."""
+        log, peer_head, entry = self._log, link.head, self._find_next_entry(link)
+        if has_stripes and not is_root:
+            if entry and entry.vector:
+                self._vectors.stripes.set_total(entry.vector, peer_head.index)
+            self._vectors.stripes.offer_stripes(link, is_initiator=True)
+        elif not is_root:
+            self._vectors.offer_total(link)
         if not log.public_head.is_newer_than(peer_head) or link in self._reading_links:
             return
         if log.base.is_newer_than(peer_head):
@@ -102,7 +106,11 @@ class Replicator:
         elif (index := self._find_shared_index(link)) is not None:
             items = self._select_items(index)
             self._announced_indexes[link] = items[-1].id.index
-            if entry := self._find_known_entry(link, items, is_root=is_root):
+            if (
+                entry
+                and entry.vector
+                and (is_root or self._vectors.has_offered(link, entry.vector))
+            ):
                 key = peer_head, entry.id.index
                 self._vectors.offer_detached(link, "entries", key, Entries((entry,)))
             elif all(item.entry for item in items):
@@ -116,13 +124,11 @@ class Replicator:
             # The answer reports the peer's head, which its next push would do too late.
             self._announced_indexes[link], link.needs_probe = log.public_head.index, True
 
-    def _find_known_entry(self, link: Link, items: list[LogItem], *, is_root: bool) -> Entry | None:
-        """Return the only item's entry, if the peer probably has its vector."""
-        entry = items[0].entry
-        if not (entry and entry.vector and entry.id == self._log.public_head):
-            return None
-        is_known = is_root or self._vectors.has_offered(link, entry.vector)
-        return entry if is_known and entry.header.parent == link.head else None
+    def _find_next_entry(self, link: Link) -> Entry | None:
+        """Return the head entry, if it is the only one that the peer lacks."""
+        log, head = self._log, self._log.public_head
+        entry = log.get_item(head.index).entry if head.index > log.base.index else None
+        return entry if entry and entry.header.parent == link.head else None
 
     def _find_shared_index(self, link: Link) -> int | None:
         """Return that of the entry before the next batch, or None if the last one is pending.

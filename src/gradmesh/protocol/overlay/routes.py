@@ -28,6 +28,7 @@ class Router:
         lagging_mask: Those below it that are known to have no total in time.
         silent_mask: Those below it whose parents have had no push for a liveness timeout.
         rejoining_mask: Those below it that ask for time to catch up.
+        stripe_links: Those that it dials in its site to exchange the stripes of large totals.
         suspects: The workers that it takes as its parent only if there is no other.
         is_leading: Whether it is the root. It is False once the leader has resigned.
     """
@@ -48,6 +49,10 @@ class Router:
         self._links = links
         self._has_large_vectors = has_large_vectors
         self._ancestors = self._plan_ancestors(term, present_mask) if term else []
+        self.stripe_links: list[Link] = []
+        if has_large_vectors and term and index in roster.members:
+            peers = TreePlan(roster, term, present_mask).list_stripe_peers(index)
+            self.stripe_links = list(map(links.get_link, peers))
         self._search_order: Iterator[int] | None = None
         self._searched_peers: list[int] = []
         self._restored_peers: set[int] = set()
@@ -158,7 +163,11 @@ class Router:
         if not self._is_settled:
             peers += self._ancestors + self._upcoming_peers
         peers += [peer for peer, link in self.children.items() if link.is_dialed]
-        return [*filter(None, [self.parent]), *map(self._links.get_link, peers)]
+        return [*filter(None, [self.parent]), *map(self._links.get_link, peers), *self.stripe_links]
+
+    def shares_stripes(self, link: Link) -> bool:
+        own, peer = map(self._roster.members.get, (self._index, link.peer))
+        return self._has_large_vectors and bool(own and peer and own.site == peer.site)
 
     @property
     def _is_settled(self) -> bool:

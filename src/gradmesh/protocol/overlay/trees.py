@@ -12,6 +12,7 @@ from gradmesh.protocol.consensus.roster import Roster
 
 # A parent clips each child by the median of its group, which is noisy in a small group.
 FAN_OUT = 24
+_STRIPE_PEER_COUNT = 3
 
 
 class TreePlan:
@@ -59,6 +60,17 @@ class TreePlan:
                 )
                 parents += (i for i in itertools.islice(others, 1) if i not in (index, *ancestors))
         return parents + ancestors[-1:]
+
+    def list_stripe_peers(self, index: int) -> list[int]:
+        """Return those that worker `index` dials for stripes. They connect a site in few hops."""
+        members = self._roster.members
+        order = self._roster.site_orders[members[index].site]
+        dialable = [i for i in order if self._roster.membership.can_dial(index, i) or i == index]
+        rank, count = dialable.index(index), len(dialable)
+        strides = (round(count ** (i / _STRIPE_PEER_COUNT)) for i in range(_STRIPE_PEER_COUNT))
+        peers = dict.fromkeys(dialable[(rank + stride) % count] for stride in strides)
+        present_mask = (self._present_mask or self._roster.mask) & ~(1 << index)
+        return [peer for peer in peers if present_mask >> peer & 1]
 
     def _find_parent(self, index: int) -> int:
         roster, site = self._roster, self._roster.members[index].site

@@ -217,6 +217,34 @@ class VectorCopy(_Message, frozen=True, tag=13):
         return self.vector.byte_count if self.vector else 0
 
 
+class StripeState(_Message, frozen=True, tag=14):
+    """The sender's progress with the total that has `digests`, in the round after entry `index`.
+
+    Attributes:
+        serial: Identifies the sender's download.
+        held: The ordinals of the stripes that it has.
+        requested: That of the one that it asks the receiver for.
+    """
+
+    index: Count
+    digests: Annotated[tuple[Digest, ...], Meta(min_length=1, max_length=MAX_WORKER_COUNT)]
+    serial: Count
+    held: EncodedMask
+    requested: Count | None = None
+
+
+class VectorStripe(_Message, frozen=True, tag=15):
+    """Answers the `StripeState` that has `serial`."""
+
+    serial: Count
+    ordinal: Count
+    data: Buffer
+
+    @property
+    def vector_bytes(self) -> int:
+        return len(self.data)
+
+
 Message = (
     PeerState
     | Amendments
@@ -233,6 +261,8 @@ Message = (
     | CheckInput
     | Endorsement
     | VectorCopy
+    | StripeState
+    | VectorStripe
 )
 
 

@@ -1,21 +1,26 @@
 """Encoded gradients and their sums, and the digests that stand for them in signed statements."""
 
+from collections.abc import Iterable, Iterator, Sequence
 from functools import cache, cached_property
+from itertools import accumulate, pairwise
 from typing import Annotated
 
 import numpy as np
 from msgspec import Meta, Struct, msgpack
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from gradmesh.arrays import BLOCK_SIZE, Buffer
+from gradmesh.buffers import allocate_bytes
+from gradmesh.decoding import create_checked_decoder
 from gradmesh.protocol.wire.medians import WorkerMedians
-from gradmesh.protocol.wire.settings import MAX_TOTAL_SHIFT, Quantity
+from gradmesh.protocol.wire.settings import MAX_TOTAL_SHIFT, Count, Quantity
 from gradmesh.protocol.wire.signatures import Digest, compute_digest
 
 # The sum of the largest job needs up to 12 bits more than one total.
 MAX_VECTOR_SHIFT = MAX_TOTAL_SHIFT + 12
-# The unit in which vectors and checkpoints are hashed, so that each can be verified by itself.
-STRIPE_BYTES = 2**22
+# The units in which checkpoints and vectors travel. A vector's have digests of their own.
+STRIPE_BYTES, VECTOR_STRIPE_BYTES = 2**22, 2**21
 _LONG_GAP = 255
 _MAX_PADDING_BYTES = 2**16
 
@@ -92,21 +97,46 @@ class Vector(Struct, frozen=True, array_like=True, dict=True):
         table_bytes = sum(len(rows.gaps) + len(rows.share) for rows in self.tables)
         return len(self.share) + table_bytes + len(self.usage) + attached_bytes
 
+    def list_stripes(self) -> list[Buffer]:
+        """Return the encoding of all but the shares, then the parts of each share."""
+        shares = self.share, *(rows.share for rows in self.tables)
+        outline = replace(
+            self, share=b"", tables=tuple(replace(rows, share=b"") for rows in self.tables)
+        )
+        return [msgpack.encode((outline, list(map(len, shares)))), *_split_shares(shares)]
+
     @cached_property
     def stripe_digests(self) -> tuple[bytes, ...]:
-        """The digest of all other fields, and that of each stripe of each share."""
-        shapes = [(rows.row_count, rows.width, rows.gaps, len(rows.share)) for rows in self.tables]
-        metadata = self.shift, self.usage, self.calibration, len(self.share), shapes, self.reference
-        stripes = (
-            memoryview(share)[start : start + STRIPE_BYTES]
-            for share in (self.share, *(rows.share for rows in self.tables))
-            for start in range(0, len(share), STRIPE_BYTES)
-        )
-        return (compute_digest(msgpack.encode(metadata)), *map(compute_digest, stripes))
+        return tuple(map(compute_digest, self.list_stripes()))
 
     @cached_property
     def digest(self) -> bytes:
         return merge_stripe_digests(self.stripe_digests)
+
+
+_decode_outline = create_checked_decoder(msgpack.Decoder(tuple[Vector, tuple[Count, ...]]))
+
+
+def join_stripes(stripes: Sequence[Buffer], digests: tuple[bytes, ...]) -> Vector:
+    """Undo `Vector.list_stripes`, or raise ValueError. `digests` are those of `stripes`."""
+    outline, lengths = _decode_outline(stripes[0])
+    content = allocate_bytes(sum(map(len, stripes[1:])))
+    for stripe, stop in zip(stripes[1:], accumulate(map(len, stripes[1:])), strict=True):
+        np.copyto(np.asarray(content[stop - len(stripe) : stop]), np.frombuffer(stripe, np.uint8))
+    share, *shares = (content[start:stop] for start, stop in pairwise([0, *accumulate(lengths)]))
+    tables = (replace(rows, share=item) for rows, item in zip(outline.tables, shares, strict=True))
+    vector = replace(outline, share=share, tables=tuple(tables))
+    first, *others = vector.list_stripes()
+    if first != bytes(stripes[0]) or list(map(len, others)) != list(map(len, stripes[1:])):
+        raise ValueError(f"{len(stripes)} stripes are not those of a vector")
+    vector.__dict__["stripe_digests"] = digests
+    return vector
+
+
+def _split_shares(shares: Iterable[Buffer]) -> Iterator[Buffer]:
+    for share in shares:
+        for start in range(0, len(share), VECTOR_STRIPE_BYTES):
+            yield memoryview(share)[start : start + VECTOR_STRIPE_BYTES]
 
 
 def release_packet(vector: Vector) -> Vector:

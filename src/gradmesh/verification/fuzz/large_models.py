@@ -24,6 +24,7 @@ _SMALL_LIMITS = {
     "overlay.links.MIN_CHUNK_BYTES": 64,
     "overlay.replication.MIN_CHUNK_BYTES": 64,
     "progress.follower._MAX_UNWRITTEN_BYTES": 2048,
+    "wire.vectors.VECTOR_STRIPE_BYTES": 64,
 }
 
 
