@@ -6,9 +6,11 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+import gradmesh
 from gradmesh import protocol
 from gradmesh.migration.ledgers import estimate_debts
 from gradmesh.migration.tallies import TALLY_TYPE, add_contributions
+from tests.compatibility.archives import TREE_RELEASES, extract_job
 from tests.compatibility.test_debts import CONTRIBUTING
 from tests.protocol.cluster import create_simulator, get_final_state
 from tests.protocol.slow_jobs import create_training, get_model
@@ -71,3 +73,9 @@ def test_an_absence_before_the_upgrade_is_repaired(absent_steps):
     np.testing.assert_allclose(model / model.max(), 1, atol=0.02)
     assert simulator.audit().verdict == "passed"
     assert get_final_state(simulator).ledger.extension_rounds < max(20, 3 * len(absent_steps))
+
+
+@pytest.mark.parametrize("release", TREE_RELEASES)
+def test_an_export_before_the_upgrade_names_an_absent_worker(workspace, release):
+    extract_job("absence_run", release)
+    assert gradmesh.export_model("run", "model.safetensors").missing_workers == (3,)
