@@ -1,16 +1,18 @@
 """Any run of batches represents the shard, wherever its rare label is stored."""
 
 from contextlib import closing
-from threading import Event
 
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from gradmesh.data import segments
+from gradmesh.data.config import DataConfig
 from gradmesh.data.data_file import DataFile
 from gradmesh.data.encoding import CategoricalFeature, FeatureEncoding, NumericFeature
+from gradmesh.data.memo import Memo
 from gradmesh.data.sampler import ShardSampler
+from gradmesh.data.sources import Source
 
 pytestmark = pytest.mark.usefixtures("scale_down_segments")
 
@@ -71,7 +73,8 @@ def test_restart_reuses_the_plan_unless_it_may_be_wrong(write_file, monkeypatch,
         write_file("shard/1.parquet", {"row": [0, 1], "label": [0, 1]})
     expected = read_rows(path, [500], "new-cache")
     if change is None:
-        monkeypatch.delattr(segments, "open_parquet")
+        monkeypatch.delattr(segments, "count_group_rows")
+        monkeypatch.delattr(segments, "iterate_group_slices")
     np.testing.assert_array_equal(read_rows(path, [500]), expected)
 
 
@@ -87,7 +90,7 @@ def test_shard_sorted_by_a_key_mixes_all_keys(write_file, tmp_path, layout):
     with closing(ShardSampler(tmp_path / "shard", *arguments, memory_bytes=400_000)) as shard:
         rows = np.concatenate([shard.read_batch(step).numeric[:, 0] for step in range(10)])
     assert len(np.unique(keys[rows.astype(int)])) == 200
-    assert any(tmp_path.glob("c/row-groups*")) == (layout == "mixed")
+    assert any(tmp_path.glob("c/rows-*")) == (layout != "mixed")
 
 
 @pytest.mark.parametrize("has_statistics", [False, True])
@@ -112,4 +115,5 @@ def test_shard_that_segments_represent_is_not_cached_whole(write_file, keys):
     path = write_file("a.parquet", columns, row_group_size=1000)
     feature = CategoricalFeature(name="key", bucket_count=2**20)
     encoding = replace(ENCODING, categorical_features=(feature,))
-    assert segments.plan_segments([DataFile(path)], encoding, 50_000, Event())[1] == 12
+    sources, config = [Source(DataFile(path))], DataConfig(shards="*")
+    assert segments.plan_segments(sources, encoding, config, 50_000, Memo())[1] == 12

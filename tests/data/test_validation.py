@@ -72,13 +72,13 @@ def test_large_shard_is_split_without_a_full_scan(
     write_rows(tmp_path, "a.parquet", range(48_000), row_group_size=250)
     roles = RowRoles(IDENTITIES[identity], 0.1)
     withheld = set(list_withheld_rows(tmp_path / "shard" / "a.parquet", roles))
-    decoded_rows, encode_chunk = set(), row_roles.encode_chunk
+    decoded_rows, encode_chunk = set(), row_roles.encode_training_chunk
 
     def record_rows(*arguments, **options):
         decoded_rows.update(list_rows(batch := encode_chunk(*arguments, **options)))
         return batch
 
-    monkeypatch.setattr(row_roles, "encode_chunk", record_rows)
+    monkeypatch.setattr(row_roles, "encode_training_chunk", record_rows)
     with open_worker(tmp_path, identity, 1000, scan=2000, memory_bytes=200_000) as worker:
         assert len(decoded_rows) <= 16_000
         validated = set(list_rows(worker.split.validation_rows))

@@ -1,12 +1,13 @@
 """Describes and checks the shard of a member that is added or updated."""
 
+from functools import partial
 from pathlib import Path
 
 from msgspec.structs import replace
 
 from gradmesh.client.cluster import Cluster
 from gradmesh.client.run_directory import RunDirectory
-from gradmesh.data.reader import iterate_batches
+from gradmesh.data.reader import encode_file
 from gradmesh.data.shard_fingerprint import (
     compute_shard_fingerprint,
     find_digests,
@@ -32,7 +33,8 @@ def describe_shard(
     if data_path is not None:
         if cluster.run is not None:
             _check_shard_is_new(cluster, cluster.run, index, data_path)
-        if sum(len(batch.labels) for batch in iterate_batches(data_path, manifest.encoding)):
+        encode = partial(encode_file, encoding=manifest.encoding, config=manifest.job.data)
+        if sum(len(batch.labels) for file in list_data_files(data_path) for batch in encode(file)):
             return compute_shard_statistics(cluster, data_path)
     elif cluster.run is not None:
         raise InputError("--data is missing; a run needs the path of the new worker's shard")

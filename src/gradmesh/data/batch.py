@@ -18,12 +18,14 @@ class Batch:
             `encoding.bucket_count` into one table that all categorical columns share.
         labels: Shape (row_count,), 0 or 1. Empty when rows are read for prediction.
         is_withheld: Whether each row is for validation. None in the batches that a model receives.
+        times: The values of `data.time_column`. None in the batches that a model receives.
     """
 
     numeric: NDArray[np.float32]
     categorical: NDArray[np.int32]
     labels: NDArray[np.float32]
     is_withheld: NDArray[np.bool_] | None = None
+    times: NDArray[np.float64] | None = None
 
 
 def concatenate_batches(batches: Sequence[Batch]) -> Batch:

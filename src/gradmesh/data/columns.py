@@ -2,10 +2,12 @@
 
 import re
 from collections.abc import Callable, Collection, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 
+import numpy as np
 import pyarrow as pa
+from numpy.typing import NDArray
 
 from gradmesh.data.config import normalize_name
 from gradmesh.errors import InputError
@@ -21,6 +23,7 @@ class Column:
     Attributes:
         row_offset: The number of data rows that were read from `file` before these.
         is_typed: Whether `file` declares column types. CSV values are always strings.
+        row_indexes: The distance of each value from `row_offset`, if some rows are omitted.
     """
 
     file: Path
@@ -28,9 +31,15 @@ class Column:
     values: pa.Array
     row_offset: int
     is_typed: bool
+    row_indexes: NDArray[np.intp] | None = None
+
+    def take_rows(self, indexes: NDArray[np.intp]) -> "Column":
+        return replace(self, values=self.values.take(indexes), row_indexes=indexes)
 
     def build_error(self, problem: str, row_index: int | None = None) -> InputError:
         """Return an error that locates `problem`, which must not quote a value."""
+        if row_index is not None and self.row_indexes is not None:
+            row_index = self.row_indexes.item(row_index)
         row = "" if row_index is None else f", data row {self.row_offset + row_index + 1}"
         return InputError(f"{self.file}: column {self.name!r}{row}: {problem}")
 

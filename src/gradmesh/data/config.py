@@ -124,3 +124,7 @@ class DataConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_onl
                 "name a column that identifies a row"
             )
         return roles
+
+    def list_row_columns(self) -> list[str]:
+        """Return the normalized names of the columns that training reads beside the features."""
+        return [normalize_name(name) for name in (self.label, self.time_column) if name]

@@ -19,6 +19,7 @@ class DataFile(Struct, frozen=True, gc=False):
 
     Attributes:
         byte_count: The size at which the file was listed. CSV rows after it are not read.
+        modified_ns: The modification time at which it was listed.
         is_overwritten: Whether only the previous sampler has the rows of this version.
     """
 
@@ -27,6 +28,7 @@ class DataFile(Struct, frozen=True, gc=False):
     table_entry: TableEntry | None = None
     byte_count: int | None = None
     is_overwritten: bool = False
+    modified_ns: int | None = None
 
     def __str__(self) -> str:
         return str(self.path)

@@ -15,6 +15,7 @@ from typing import NamedTuple
 import xxhash
 from msgspec.structs import replace
 
+from gradmesh.data.config import DataConfig
 from gradmesh.data.csv_files import get_codec, is_blank, open_decompressed
 from gradmesh.data.data_file import DataFile
 from gradmesh.data.encoding import FeatureEncoding
@@ -68,11 +69,13 @@ class FileScanner:
         self,
         shard: Path,
         encoding: FeatureEncoding,
+        config: DataConfig | None,
         report_rejection: Callable[[str], None],
         cancellation: Event,
     ) -> None:
         self._shard = shard
         self._encoding = encoding
+        self._config = config
         self._report_rejection = report_rejection
         self._cancellation = cancellation
         self._previous_files: FileSet = frozenset()
@@ -382,7 +385,7 @@ class FileScanner:
                 "copy it again, or add the line break"
             )
         if accepted and accepted.size != size:
-            check_columns(file, self._encoding)
+            check_columns(file, self._encoding, self._config)
         self._check_rows(file)
 
     def _has_valid_prefix(self, file: DataFile, size: int, prefix_size: int) -> bool:
@@ -400,7 +403,7 @@ class FileScanner:
         return False
 
     def _check_rows(self, file: DataFile) -> None:
-        for _ in encode_file(file, self._encoding):
+        for _ in encode_file(file, self._encoding, self._config):
             if self._cancellation.is_set():
                 raise CancelledError
 

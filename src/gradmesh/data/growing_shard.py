@@ -18,8 +18,10 @@ from threading import Event, Lock, Thread
 from typing import NamedTuple
 
 import xxhash
+from msgspec.structs import replace
 
 from gradmesh.data.batch import Batch
+from gradmesh.data.config import DataConfig
 from gradmesh.data.encoding import FeatureEncoding
 from gradmesh.data.file_history import (
     FileHistory,
@@ -58,7 +60,7 @@ class GrowingShard:
 
     Args:
         create_sampler: `ShardSampler` with all arguments bound but `cache_directory`, `files`,
-            `cancellation` and `previous`.
+            `cancellation`, `previous` and `config`.
         state_directory: Holds the file history.
         cache_directory: A directory private to this object.
         replay_step_count: The number of steps from the first `read_batch` on that an earlier
@@ -79,16 +81,18 @@ class GrowingShard:
         cache_directory: Path,
         write_event: EventWriter,
         replay_step_count: int = 0,
+        config: DataConfig | None = None,
     ) -> None:
         self._path = path
         self._create_sampler = create_sampler
+        self._config = config
         self._cache_directory = cache_directory
         self._write_event = write_event
         self._history = FileHistory(state_directory / _HISTORY_FILE_NAME)
         self._replay_step_count = replay_step_count
         self._replay_steps: range | None = None
         self._closed = Event()
-        self._scanner = FileScanner(path, encoding, self._report_rejection, self._closed)
+        self._scanner = FileScanner(path, encoding, config, self._report_rejection, self._closed)
         # Held while a selection loads or is replaced, which includes all changes to the cache.
         self._lock = Lock()
         self._thread: Thread | None = None
@@ -114,6 +118,10 @@ class GrowingShard:
         assert self._latest_selection is not None
         return self._latest_selection.sampler
 
+    def update_config(self, config: DataConfig) -> None:
+        """Apply another window or label delay from the next `read_batch` on."""
+        self._config = config
+
     def has_removed_files(self, steps: range) -> bool:
         return self._history.has_removed_files(steps)
 
@@ -135,6 +143,9 @@ class GrowingShard:
                 self._update_selection()
         assert self._selection is not None
         try:
+            if self._config:
+                self._selection.sampler.update_config(self._config)
+                self.get_latest_sampler().update_config(self._config)
             return self._selection.sampler.read_batch(step_index)
         except GradmeshError as error:
             with self._lock:
@@ -238,7 +249,12 @@ class GrowingShard:
         return valid_files
 
     def _update_rejected_files(self) -> None:
-        problems = self._scanner.list_rejections() or filter(None, [self._scan_problem])
+        problems = self._scanner.list_rejections() or list(filter(None, [self._scan_problem]))
+        if selection := self._next_selection or self._latest_selection:
+            for problem in selection.sampler.window_rows.problems:
+                problems.append(problem)
+                if problem not in self.rejected_files:
+                    self._report_rejection(problem)
         # A file name need not be valid UTF-8.
         messages = tuple(text.encode(errors="backslashreplace").decode() for text in problems)
         if messages != self.rejected_files:
@@ -268,7 +284,7 @@ class GrowingShard:
 
     def _load_files(self, listing: FileListing, *, is_scan: bool = False) -> _Selection:
         versions = sorted(listing, key=lambda version: compute_sort_key(version.name))
-        files = [listing[version] for version in versions]
+        files = [replace(listing[version], modified_ns=version.modified_ns) for version in versions]
         identity = ascii(versions)
         cache_directory = self._cache_directory / xxhash.xxh3_64_hexdigest(identity.encode())
         previous = self._latest_selection.sampler if self._latest_selection else None
@@ -277,7 +293,11 @@ class GrowingShard:
             raise CancelledError
         try:
             sampler = self._create_sampler(
-                cache_directory, files=files, cancellation=cancellation, previous=previous
+                cache_directory,
+                files=files,
+                cancellation=cancellation,
+                previous=previous,
+                config=self._config,
             )
             if is_scan:
                 self.prepare_sampler(sampler)
@@ -324,3 +344,7 @@ class GrowingShard:
 
     def _report_rejection(self, message: str) -> None:
         self._write_event("file_rejected", message, logging.WARNING)
+
+
+def get_latest_sampler(shard: ShardSampler | GrowingShard) -> ShardSampler:
+    return shard.get_latest_sampler() if isinstance(shard, GrowingShard) else shard

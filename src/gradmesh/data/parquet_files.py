@@ -78,6 +78,23 @@ def match_columns(
     return {name: stored_names[index] for name, index in indices.items()}
 
 
+def read_statistics(
+    file: DataFile, parquet: pq.ParquetFile, name: str
+) -> list[pq.Statistics | None] | None:
+    """Return each row group's bounds and null count, or None if the column is not stored."""
+    stored_name = match_columns(file, parquet, ColumnSelection((), name.__eq__)).get(name)
+    metadata = parquet.metadata
+    paths = [metadata.schema.column(index).path for index in range(metadata.num_columns)]
+    if stored_name not in paths:
+        return None
+    groups, index = (
+        map(metadata.row_group, range(metadata.num_row_groups)),
+        paths.index(stored_name),
+    )
+    items = (group.column(index).statistics for group in groups)
+    return [item if item and item.has_min_max and item.has_null_count else None for item in items]
+
+
 def _has_field_ids(schema: pa.Schema) -> bool:
     return all(b"PARQUET:field_id" in (field.metadata or {}) for field in schema)
 

@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 from gradmesh.data import keys, values
 from gradmesh.data.batch import Batch, concatenate_batches
 from gradmesh.data.columns import Column, ColumnSelection
-from gradmesh.data.config import normalize_name
+from gradmesh.data.config import DataConfig, normalize_name
 from gradmesh.data.data_file import DataFile
 from gradmesh.data.encoding import (
     TIMESTAMP_PERIODS_SECONDS,
@@ -30,8 +30,8 @@ def iterate_batches(
     """
     if not with_labels:
         return (batch for batch, _ in iterate_batches_with_copies(path, encoding, ()))
-    chunks = _read_path(path, list_columns(encoding, with_labels=True))
-    return read_ahead(encode_chunk(chunk, encoding, with_labels=True) for chunk in chunks)
+    chunks = _read_path(path, list_columns(encoding))
+    return read_ahead(encode_training_chunk(chunk, encoding) for chunk in chunks)
 
 
 def read_all(path: Path, encoding: FeatureEncoding) -> Batch:
@@ -42,18 +42,18 @@ def read_all(path: Path, encoding: FeatureEncoding) -> Batch:
 def encode_file(
     file: DataFile,
     encoding: FeatureEncoding,
+    config: DataConfig | None = None,
     *,
     row_groups: Sequence[int] | None = None,
 ) -> Iterator[Batch]:
-    """Yield the labelled rows of one file, or of its `row_groups`."""
-    names = list_columns(encoding, with_labels=True)
-    for chunk in read_chunks(file, ColumnSelection(names), row_groups):
-        yield encode_chunk(chunk, encoding, with_labels=True)
+    """Yield the rows of one file, or of its `row_groups`, as `encode_training_chunk` does."""
+    for chunk in read_chunks(file, ColumnSelection(list_columns(encoding, config)), row_groups):
+        yield encode_training_chunk(chunk, encoding, config)
 
 
-def check_columns(file: DataFile, encoding: FeatureEncoding) -> None:
-    """Raise `InputError` if `file` lacks a column of `encoding`, also if it has only a header."""
-    selection = ColumnSelection(list_columns(encoding, with_labels=True), is_header_only=True)
+def check_columns(file: DataFile, encoding: FeatureEncoding, config: DataConfig | None) -> None:
+    """Raise `InputError` if `file` lacks a column of the job, also if it has only a header."""
+    selection = ColumnSelection(list_columns(encoding, config), is_header_only=True)
     next(read_raw_chunks(file, selection), None)
 
 
@@ -62,30 +62,30 @@ def iterate_batches_with_column(
 ) -> Iterator[tuple[Batch, Column]]:
     """Yield each labelled batch of `path` with its rows' values in another column."""
     name = normalize_name(column_name)
-    chunks = _read_path(path, [*list_columns(encoding, with_labels=True), name])
-    return read_ahead(
-        (encode_chunk(chunk, encoding, with_labels=True), chunk[name]) for chunk in chunks
-    )
+    chunks = _read_path(path, [*list_columns(encoding), name])
+    return read_ahead((encode_training_chunk(chunk, encoding), chunk[name]) for chunk in chunks)
 
 
 def iterate_batches_with_copies(
     path: Path, encoding: FeatureEncoding, column_names: Sequence[str]
 ) -> Iterator[tuple[Batch, list[Column]]]:
     """Yield each unlabelled batch of `path` with `column_names` as the file stores them."""
-    feature_names = list_columns(encoding, with_labels=False)
+    feature_names = encoding.get_column_names()
     names = [normalize_name(name) for name in column_names]
     chunks = read_ahead(
         (simplify_types({name: chunk[name] for name in feature_names}), chunk)
         for chunk in _read_raw_path(path, [*feature_names, *names], is_verbatim=True)
     )
     return read_ahead(
-        (encode_chunk(features, encoding, with_labels=False), [chunk[name] for name in names])
+        (_encode_features(features, encoding), [chunk[name] for name in names])
         for features, chunk in chunks
     )
 
 
-def list_columns(encoding: FeatureEncoding, *, with_labels: bool) -> list[str]:
-    return encoding.get_column_names() + ([normalize_name(encoding.label)] if with_labels else [])
+def list_columns(encoding: FeatureEncoding, config: DataConfig | None = None) -> list[str]:
+    """Return the columns that `encode_training_chunk` needs."""
+    names = config.list_row_columns() if config else [normalize_name(encoding.label)]
+    return list(dict.fromkeys(encoding.get_column_names() + names))
 
 
 def _read_path(path: Path, names: list[str]) -> Iterator[dict[str, Column]]:
@@ -105,9 +105,21 @@ def _read_raw_path(
     )
 
 
-def encode_chunk(
-    chunk: dict[str, Column], encoding: FeatureEncoding, *, with_labels: bool
+def encode_training_chunk(
+    chunk: dict[str, Column], encoding: FeatureEncoding, config: DataConfig | None = None
 ) -> Batch:
+    """With `config.label_delay`, a missing label is NaN. With a time column, rows have times."""
+    has_delay = config is not None and config.label_delay is not None
+    labels = values.parse_labels(chunk[normalize_name(encoding.label)], may_be_missing=has_delay)
+    batch = replace(_encode_features(chunk, encoding), labels=labels)
+    if config and config.time_column:
+        return replace(
+            batch, times=values.parse_row_times(chunk[normalize_name(config.time_column)])
+        )
+    return batch
+
+
+def _encode_features(chunk: dict[str, Column], encoding: FeatureEncoding) -> Batch:
     batch = _allocate_batch(encoding, len(next(iter(chunk.values())).values))
     for index, inputs in enumerate(_encode_numeric_inputs(chunk, encoding)):
         batch.numeric[:, index] = inputs
@@ -116,10 +128,7 @@ def encode_chunk(
         buckets = keys.encode_keys(chunk[feature.name], feature, encoding.format_version)
         batch.categorical[:, index] = buckets + bucket_offset
         bucket_offset += feature.bucket_count
-    if not with_labels:
-        return batch
-    labels = values.parse_labels(chunk[normalize_name(encoding.label)])
-    return Batch(batch.numeric, batch.categorical, labels)
+    return batch
 
 
 def _allocate_batch(encoding: FeatureEncoding, row_count: int) -> Batch:

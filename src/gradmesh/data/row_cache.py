@@ -1,16 +1,15 @@
 """Random access to encoded rows that do not fit in memory.
 
-A row is a vector of 32-bit words: numeric inputs, bucket indices, label. A cache file is a
-sequence of blocks of `BLOCK_ROW_COUNT` rows (the last may be shorter), each after its checksum.
-The file is recomputable, so it is never synced: a block that fails its checksum is rebuilt.
+A row is a vector of 32-bit words: numeric inputs, bucket indices, label. A cache file has the
+rows of one part of a shard, in blocks of `BLOCK_ROW_COUNT` rows (the last may be shorter), each
+after its checksum. It is recomputable, so it is never synced, and rebuilt if a checksum fails.
 """
 
 import os
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from contextlib import suppress
 from pathlib import Path
 
-import msgspec
 import numpy as np
 import xxhash
 from numpy.typing import NDArray
@@ -20,11 +19,12 @@ from gradmesh.errors import GradmeshError
 from gradmesh.kernels.steps import split_rows
 
 Rows = NDArray[np.int32]
+# Decodes the rows of one part.
+RowReader = Callable[[], Iterator[Rows]]
 
 BLOCK_ROW_COUNT = 32
-_COPY_BLOCK_COUNT = 1024
 _CHECKSUM_BYTES = 8
-_FILE_PREFIX = "rows-v1-"
+_FILE_PREFIX = "rows-"
 
 
 def pack_rows(batch: Batch) -> Rows:
@@ -47,46 +47,47 @@ def unpack_roles(batch: Batch) -> Batch:
     return Batch(batch.numeric, batch.categorical, labels, (words & 1).astype(np.bool_))
 
 
-class CacheFile:
-    """Rows on disk. `source_digest` identifies what `read_source` yields.
+class RowCache:
+    """The cache files in `directory`, which a later process reuses.
 
-    A directory holds one cache file at a time, which a later process reuses.
+    Attributes:
+        row_counts: By the digest of each part that has a file.
     """
 
-    def __init__(
-        self,
-        directory: Path,
-        source_digest: str,
-        width: int,
-        read_source: Callable[[], Iterator[Rows]],
-    ) -> None:
+    def __init__(self, directory: Path, width: int, digests: Collection[str]) -> None:
+        """Delete the files of all parts but `digests`."""
         self._directory = directory
-        self._prefix = f"{_FILE_PREFIX}{source_digest}-"
         self._width = width
-        self._read_source = read_source
-        self._block_bytes = _CHECKSUM_BYTES + 4 * width * BLOCK_ROW_COUNT
-        # The row count is in the name, so that a truncated file cannot pass for a shorter shard.
-        paths = directory.glob(f"{self._prefix}[0-9]*")
-        self._row_count = next((int(path.name.removeprefix(self._prefix)) for path in paths), 0)
+        self.row_counts: dict[str, int] = {}
+        for path in directory.glob(f"{_FILE_PREFIX}*"):
+            # The row count is in the name, so that a truncated file cannot pass for a shorter one.
+            digest, _, row_count = path.name.removeprefix(_FILE_PREFIX).rpartition("-")
+            if digest in digests and row_count.isdigit():
+                self.row_counts[digest] = int(row_count)
+            else:
+                with suppress(OSError):
+                    path.unlink()
 
-    def __len__(self) -> int:
-        return self._row_count
+    def link_part(self, digest: str, other: "RowCache") -> None:
+        """Share the file of `other`, if it still has one and the file system has hard links."""
+        if digest not in self.row_counts and (count := other.row_counts.get(digest)) is not None:
+            with suppress(OSError):
+                self._directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+                os.link(other._get_path(digest, count), self._get_path(digest, count))
+                self.row_counts[digest] = count
 
-    def write_rows(self, chunks: Iterable[Rows]) -> None:
-        """Replace any cache file in the directory with one that holds `chunks`."""
-        partial_path = self._directory / f"{self._prefix}partial"
-        row_count = 0
+    def write_rows(self, digest: str, chunks: Iterable[Rows]) -> None:
+        partial_path, row_count = self._get_path(digest, "partial"), 0
         try:
-            self._directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-            for path in self._directory.glob(f"{_FILE_PREFIX}*"):
-                path.unlink()
+            self._directory.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+            self._directory.mkdir(mode=0o700, exist_ok=True)
             partial_path.touch(mode=0o600)
             with partial_path.open("wb", buffering=1 << 20) as stream:
                 for index, block in enumerate(_split_blocks(chunks, self._width)):
                     stream.write(xxhash.xxh3_64_digest(block.data, index))
                     stream.write(block.data)
                     row_count += len(block)
-            partial_path.replace(self._directory / f"{self._prefix}{row_count}")
+            partial_path.replace(self._get_path(digest, row_count))
         except OSError as error:
             with suppress(OSError):
                 partial_path.unlink()
@@ -94,14 +95,14 @@ class CacheFile:
                 f"{self._directory}: cannot write the shuffle cache: {error.strerror}; "
                 f"it needs {4 * self._width} bytes for each row"
             ) from error
-        self._row_count = row_count
+        self.row_counts.setdefault(digest, row_count)
 
-    def read_blocks(self, block_indices: list[int]) -> Rows:
+    def read_blocks(self, digest: str, block_indexes: list[int], read_rows: RowReader) -> Rows:
         """Return the rows of the given blocks, after rebuilding the file if it is damaged."""
-        rows = self._read_verified_blocks(block_indices)
+        rows = self._read_verified_blocks(digest, block_indexes)
         if rows is None:
-            self.write_rows(self._read_source())
-            rows = self._read_verified_blocks(block_indices)
+            self.write_rows(digest, read_rows())
+            rows = self._read_verified_blocks(digest, block_indexes)
         if rows is None:
             raise GradmeshError(
                 f"{self._directory}: the shuffle cache fails its checksum after a rebuild; "
@@ -109,35 +110,15 @@ class CacheFile:
             )
         return rows
 
-    def iterate_rows(self, indexes: range) -> Iterator[Rows]:
-        """Yield the rows at `indexes`, without a rebuild, for which the source may be gone."""
-        start = indexes.start
-        while start < indexes.stop:
-            first, offset = divmod(start, BLOCK_ROW_COUNT)
-            stop = min(first + _COPY_BLOCK_COUNT, -(-indexes.stop // BLOCK_ROW_COUNT))
-            if (rows := self._read_verified_blocks(range(first, stop))) is None:
-                raise GradmeshError(f"{self._directory}: the shuffle cache is damaged")
-            yield rows[offset : offset + indexes.stop - start]
-            start = stop * BLOCK_ROW_COUNT
+    def _get_path(self, digest: str, row_count: int | str) -> Path:
+        return self._directory / f"{_FILE_PREFIX}{digest}-{row_count}"
 
-    def save_source_row_counts(self, row_counts: list[int]) -> None:
-        with suppress(OSError):
-            (self._directory / f"{self._prefix}counts").write_bytes(msgspec.json.encode(row_counts))
-
-    def load_source_row_counts(self) -> list[int]:
-        """Return none if they are lost or damaged."""
-        with suppress(OSError, ValueError):
-            content = (self._directory / f"{self._prefix}counts").read_bytes()
-            if sum(row_counts := msgspec.json.decode(content, type=list[int])) == len(self):
-                return row_counts
-        return []
-
-    def _read_verified_blocks(self, block_indices: Iterable[int]) -> Rows | None:
-        content = bytearray()
+    def _read_verified_blocks(self, digest: str, block_indexes: list[int]) -> Rows | None:
+        content, block_bytes = bytearray(), _CHECKSUM_BYTES + 4 * self._width * BLOCK_ROW_COUNT
         try:
-            with (self._directory / f"{self._prefix}{self._row_count}").open("rb") as stream:
-                for index in block_indices:
-                    record = os.pread(stream.fileno(), self._block_bytes, index * self._block_bytes)
+            with self._get_path(digest, self.row_counts[digest]).open("rb") as stream:
+                for index in block_indexes:
+                    record = os.pread(stream.fileno(), block_bytes, index * block_bytes)
                     block = record[_CHECKSUM_BYTES:]
                     if record[:_CHECKSUM_BYTES] != xxhash.xxh3_64_digest(block, index):
                         return None
@@ -145,6 +126,31 @@ class CacheFile:
         except OSError:
             return None
         return np.frombuffer(content, np.int32).reshape(-1, self._width)
+
+
+class CachedRows:
+    """The concatenation of the parts in `cache`, in the order of `readers`."""
+
+    def __init__(self, cache: RowCache, readers: Mapping[str, RowReader]) -> None:
+        self.cache = cache
+        self._readers = readers
+        self._starts = np.cumsum([0, *(cache.row_counts[digest] for digest in readers)])
+
+    def __len__(self) -> int:
+        return int(self._starts[-1])
+
+    def read_blocks(self, block_indexes: NDArray[np.int64]) -> Rows:
+        """Return the ascending blocks of the concatenation. One can span two blocks of a file."""
+        indexes = (BLOCK_ROW_COUNT * block_indexes[:, None] + np.arange(BLOCK_ROW_COUNT)).ravel()
+        bounds, parts = indexes.searchsorted(self._starts), []
+        for number, (digest, read_rows) in enumerate(self._readers.items()):
+            if bounds[number] < bounds[number + 1]:
+                own_indexes = indexes[bounds[number] : bounds[number + 1]] - self._starts[number]
+                blocks, offsets = np.divmod(own_indexes, BLOCK_ROW_COUNT)
+                is_first = np.diff(blocks, prepend=-1) > 0
+                rows = self.cache.read_blocks(digest, blocks[is_first].tolist(), read_rows)
+                parts.append(rows.take(BLOCK_ROW_COUNT * (is_first.cumsum() - 1) + offsets, 0))
+        return np.concatenate(parts)
 
 
 def _split_blocks(chunks: Iterable[Rows], width: int) -> Iterator[Rows]:

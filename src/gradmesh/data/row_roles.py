@@ -14,13 +14,14 @@ from numpy.typing import NDArray
 from gradmesh.data import keys
 from gradmesh.data.batch import Batch
 from gradmesh.data.columns import Column, ColumnSelection
+from gradmesh.data.config import DataConfig
 from gradmesh.data.data_file import DataFile
 from gradmesh.data.encoding import FeatureEncoding
 from gradmesh.data.files import is_parquet, read_chunks
 from gradmesh.data.profiling import ColumnKind
-from gradmesh.data.reader import encode_chunk, list_columns
+from gradmesh.data.reader import encode_training_chunk, list_columns
 from gradmesh.data.row_identity import Hashes, RowIdentity, hash_values
-from gradmesh.data.segments import count_group_rows
+from gradmesh.data.sources import count_group_rows
 from gradmesh.kernels.hashing import generate_integers, mix_integers
 
 _Chunk = dict[str, Column]
@@ -34,17 +35,22 @@ class RowRoles(Struct, frozen=True):
     seed: int = 0
 
     def encode_file(
-        self, file: DataFile, encoding: FeatureEncoding, *, row_groups: Sequence[int] | None = None
+        self,
+        file: DataFile,
+        encoding: FeatureEncoding,
+        config: DataConfig | None = None,
+        *,
+        row_groups: Sequence[int] | None = None,
     ) -> Iterator[Batch]:
         """As `reader.encode_file`, with `Batch.is_withheld`."""
         id_column = self.identity.id_column
-        names = list_columns(encoding, with_labels=True)
+        names = list_columns(encoding, config)
         if id_column and self.identity.is_required:
             names.append(id_column)
         selection = ColumnSelection(dict.fromkeys(names), lambda name: name == id_column)
         numbering = _RowNumbering(self, encoding, file, row_groups)
         for chunk in read_chunks(file, selection, row_groups):
-            batch = encode_chunk(chunk, encoding, with_labels=True)
+            batch = encode_training_chunk(chunk, encoding, config)
             is_withheld = has_id = np.zeros(len(batch.labels), np.bool_)
             if id_column in chunk:
                 hashes = _hash_identifiers(chunk[id_column], encoding)

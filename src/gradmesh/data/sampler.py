@@ -9,10 +9,10 @@ The next segment and window load on other threads. journal/shuffling.md compares
 """
 
 import itertools
-import os
+import secrets
 import tempfile
 import weakref
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from concurrent.futures import CancelledError
 from functools import partial
 from pathlib import Path
@@ -28,15 +28,17 @@ from numpy.typing import NDArray
 
 from gradmesh.data.batch import Batch, concatenate_batches
 from gradmesh.data.children import run_in_children
+from gradmesh.data.config import DataConfig
 from gradmesh.data.data_file import DataFile
 from gradmesh.data.encoding import FeatureEncoding
-from gradmesh.data.files import translate_read_errors
-from gradmesh.data.plan_cache import load_plan
+from gradmesh.data.memo import Memo
 from gradmesh.data.prefetch import Prefetcher
 from gradmesh.data.reader import encode_file
 from gradmesh.data.row_cache import (
     BLOCK_ROW_COUNT,
-    CacheFile,
+    CachedRows,
+    RowCache,
+    RowReader,
     Rows,
     pack_rows,
     unpack_roles,
@@ -44,13 +46,14 @@ from gradmesh.data.row_cache import (
 )
 from gradmesh.data.row_roles import RowRoles
 from gradmesh.data.segments import (
-    RowGroup,
     SegmentPartition,
     StratifiedPartition,
     Stripes,
     plan_segments,
 )
 from gradmesh.data.shards import list_data_files
+from gradmesh.data.sources import ALL_TIMES, Source
+from gradmesh.data.time_window import select_window_rows
 from gradmesh.errors import GradmeshError
 
 DEFAULT_MEMORY_BYTES = 64 << 20
@@ -59,13 +62,10 @@ _WINDOWS_PER_BUDGET = 4
 _MAX_SMALL_SHARD_BYTES = 16 << 20
 _SEGMENT_STREAM, _WINDOW_STREAM, _ROW_STREAM = range(3)
 
-# Files with the stripes to read from each; None reads the whole file.
-_Sources = Sequence[tuple[DataFile, list[Stripes] | None]]
-
 
 class _Segment(NamedTuple):
     positions: range
-    rows: Rows | CacheFile
+    rows: Rows | CachedRows
 
 
 class _Window(NamedTuple):
@@ -89,8 +89,12 @@ class ShardSampler:
         cancellation: Once it is set, decoding raises `CancelledError`. `close` sets it.
         may_fork: Decode a small shard in a child process, if this is the main thread. That saves
             5 MiB for each process, and suits only a process without threads of a user's program.
-        previous: The sampler that has the rows of each of `files` that `is_overwritten`.
+        previous: A sampler over earlier files. Those that are unchanged are not read again.
         roles: Sets `Batch.is_withheld`. The batches still have all rows.
+        config: The job's table, for its time window.
+
+    Attributes:
+        window_rows: The selected rows. It is another object after each change of the window.
     """
 
     def __init__(
@@ -107,45 +111,30 @@ class ShardSampler:
         may_fork: bool = False,
         previous: "ShardSampler | None" = None,
         roles: RowRoles | None = None,
+        config: DataConfig | None = None,
     ) -> None:
         self._path = path
         self._encoding = encoding
         self._roles = roles
-        self._encode_file = partial(roles.encode_file if roles else encode_file, encoding=encoding)
         self._numeric_count = encoding.numeric_count
         self._width = encoding.numeric_count + encoding.categorical_count + 1
         self._batch_size = batch_size
         self._seed = seed
         self._cache_directory = cache_directory
         self._max_row_count = max(memory_bytes // (4 * self._width), batch_size)
-        self.files = files = list_data_files(path) if files is None else files
+        self.files = list_data_files(path) if files is None else files
         self._cancellation = cancellation or Event()
-        self._all_rows: Rows | CacheFile | None = None
-        self._row_groups: list[RowGroup] = []
-        self._segment_count = 1
-        self._file_names = [file.name for file in files]
-        # The row count of each file, if `_all_rows` has them.
-        self._file_row_counts: list[int] = []
-        self._retained_rows = {
-            file.name: previous._iterate_file_rows(file)
-            for file in files
-            if previous and file.is_overwritten
-        }
-        if may_fork and current_thread() is main_thread():
-            self._all_rows = self._load_rows_in_child(files)
-        if self._all_rows is None:
-            self._row_groups, self._segment_count = self._plan_segments(files)
-        if self._segment_count == 1:
-            if self._all_rows is None:
-                sources = [(file, None) for file in files]
-                self._all_rows, self._file_row_counts = self._load_rows(sources)
-            self.row_count = len(self._all_rows)
-        else:
-            self.row_count = sum(group.row_count for group in self._row_groups)
-        self._retained_rows.clear()
-        is_in_memory = isinstance(self._all_rows, np.ndarray)
-        self._segments = Prefetcher(self._load_segment, is_enabled=self._segment_count > 1)
-        self._windows = Prefetcher(self._load_window, is_enabled=not is_in_memory)
+        self._config = config or DataConfig(shards=(), label=encoding.label)
+        row_format = encoding.compute_fingerprint(), roles, self._config.list_row_columns()
+        self._format_digest = xxhash.xxh3_64_hexdigest(msgspec.json.encode(row_format))
+        self._load_shard(self._config, previous, may_fork and current_thread() is main_thread())
+
+    def update_config(self, config: DataConfig) -> None:
+        """Apply another window or label delay. This blocks until the rows are loaded."""
+        if config != self._config:
+            self.close()
+            self._cancellation.clear()
+            self._load_shard(config, self, may_fork=False)
 
     def read_batch(self, step_index: int) -> Batch:
         """Return the minibatch for `step_index`: the whole shard if it has too few rows."""
@@ -174,61 +163,73 @@ class ShardSampler:
         self._windows.close()
         self._segments.close()
 
-    def _iterate_file_rows(self, file: DataFile) -> Iterator[Rows]:
-        """Yield the loaded rows of the file with the name of `file`."""
-        row_counts = self._file_row_counts
-        if self._all_rows is None or not row_counts or file.name not in self._file_names:
-            raise _build_overwritten_error(file)
-        index = self._file_names.index(file.name)
-        start, stop = sum(row_counts[:index]), sum(row_counts[: index + 1])
-        if isinstance(self._all_rows, CacheFile):
-            yield from self._all_rows.iterate_rows(range(start, stop))
-        else:
-            yield self._all_rows[start:stop]
-
-    def _plan_segments(self, files: Sequence[DataFile]) -> tuple[list[RowGroup], int]:
-        plan = partial(
-            plan_segments, files, self._encoding, self._max_row_count, self._cancellation
+    def _load_shard(
+        self, config: DataConfig, previous: "ShardSampler | None", may_fork: bool
+    ) -> None:
+        memo = Memo(self._cache_directory, previous._memo if previous else None, self._cancellation)
+        window_rows = select_window_rows(self.files, config, memo)
+        sources = window_rows.sources
+        readers: dict[str, RowReader] = {
+            self._format_digest + source.compute_digest(): partial(
+                self._read_source, source, config
+            )
+            for source in sources
+        }
+        arrays = self._load_arrays_in_child(sources, readers) if may_fork and not previous else {}
+        row_groups, segment_count = (
+            ([], 1)
+            if arrays
+            else plan_segments(sources, self._encoding, config, self._max_row_count, memo)
         )
-        if self._cache_directory is None or not files:
-            return plan()
-        digest = self._compute_digest([(file, None) for file in files])
-        return load_plan(self._cache_directory, digest, files, plan)
+        memo.save_values()
+        all_rows: Rows | CachedRows | None = None
+        if segment_count == 1:
+            rows = previous._all_rows if previous else None
+            cache = rows.cache if isinstance(rows, CachedRows) else None
+            arrays = previous._arrays if previous else arrays
+            all_rows, arrays = self._load_rows(readers, "", arrays, cache)
+        self._config, self.window_rows = config, window_rows
+        self._memo: Memo = memo
+        self._all_rows: Rows | CachedRows | None = all_rows
+        # The views of `_all_rows` for each part, if it is in memory.
+        self._arrays: dict[str, Rows] = arrays
+        self._row_groups, self._segment_count = row_groups, segment_count
+        self.row_count = sum(g.row_count for g in row_groups) if all_rows is None else len(all_rows)
+        is_in_memory = isinstance(all_rows, np.ndarray)
+        self._segments = Prefetcher(self._load_segment, is_enabled=segment_count > 1)
+        self._windows = Prefetcher(self._load_window, is_enabled=not is_in_memory)
 
-    def _load_rows_in_child(self, files: Sequence[DataFile]) -> Rows | None:
-        """Return None unless the shard is small, so that little is decoded twice."""
+    def _load_arrays_in_child(
+        self, sources: Sequence[Source], readers: Mapping[str, RowReader]
+    ) -> dict[str, Rows]:
+        """Return none unless the shard is small, so that little is decoded twice."""
 
-        def read_rows() -> bytes:
-            sizes = itertools.accumulate(file.path.stat().st_size for file in files)
+        def read_parts() -> bytes:
+            sizes = itertools.accumulate(source.file.path.stat().st_size for source in sources)
             if any(size > _MAX_SMALL_SHARD_BYTES for size in sizes):
                 return b""
-            content, sources = bytearray(), [(file, None) for file in files]
-            for chunk in _read_sources(
-                sources, self._encode_file, self._cancellation, self._retained_rows, row_counts
-            ):
-                content += chunk.tobytes()
-                if len(content) > 4 * self._width * self._max_row_count:
-                    return b""
-            return np.array(row_counts, np.int32).tobytes() + content
+            parts, row_count = {digest: bytearray() for digest in readers}, 0
+            for digest, read_rows in readers.items():
+                for chunk in read_rows():
+                    parts[digest] += chunk.tobytes()
+                    if (row_count := row_count + len(chunk)) > self._max_row_count:
+                        return b""
+            return msgspec.msgpack.encode(parts)
 
-        row_counts: list[int] = []
-        (result,) = run_in_children([read_rows])
-        if not result:
-            return None
-        words = np.frombuffer(result, np.int32)
-        self._file_row_counts = words[: len(files)].tolist()
-        return words[len(files) :].reshape(-1, self._width)
+        (result,) = run_in_children([read_parts])
+        parts = msgspec.msgpack.decode(result, type=dict[str, memoryview]) if result else {}
+        return {k: np.frombuffer(v, np.int32).reshape(-1, self._width) for k, v in parts.items()}
 
     def _load_window(self, position: int) -> _Window:
         positions, rows = self._segments.get_part(position)
-        if isinstance(rows, CacheFile):
+        if isinstance(rows, CachedRows):
             block_count = -(-len(positions) // BLOCK_ROW_COUNT)
             window_count = -(-len(positions) * _WINDOWS_PER_BUDGET // self._max_row_count)
             generator = create_generator(self._seed, _WINDOW_STREAM, positions.start)
             partition = StratifiedPartition(block_count, window_count, generator)
             sizes = partition.compute_part_sizes(BLOCK_ROW_COUNT, len(positions))
             index, positions = _locate_part(sizes, positions.start, position)
-            rows = rows.read_blocks(partition.get_items(index).tolist())
+            rows = rows.read_blocks(partition.get_items(index))
         generator = create_generator(self._seed, _ROW_STREAM, positions.start)
         return _Window(positions, rows, generator.permutation(len(positions)))
 
@@ -240,95 +241,98 @@ class ShardSampler:
         generator = create_generator(self._seed, _SEGMENT_STREAM, epoch_start)
         partition = SegmentPartition(self._row_groups, self._segment_count, generator)
         index, positions = _locate_part(partition.row_counts, epoch_start, position)
-        sources = _list_sources(partition.list_stripes(index))
+        parts = list(_group_stripes(partition.list_stripes(index)))
+        identity = [
+            (source.compute_digest(), [(item.group.stripe_count, item.indexes) for item in stripes])
+            for source, stripes in parts
+        ]
+
+        def read_rows() -> Iterator[Rows]:
+            for source, stripes in parts:
+                yield from _select_stripes(self._read_source(source, self._config), stripes)
+
+        digest = self._format_digest + xxhash.xxh3_128_hexdigest(msgspec.json.encode(identity))
         # Consecutive segments alternate between two caches, because both are in use.
-        rows, _ = self._load_rows(sources, str((epoch_index * self._segment_count + index) % 2))
+        cache_name = str((epoch_index * self._segment_count + index) % 2)
+        rows, _ = self._load_rows({digest: read_rows}, cache_name, {}, None)
         if len(rows) != len(positions):
             raise _build_changed_error(self._path)
         return _Segment(positions, rows)
 
     def _load_rows(
-        self, sources: _Sources, cache_name: str = ""
-    ) -> tuple[Rows | CacheFile, list[int]]:
-        """Return the rows of `sources`, in memory if they fit, and the row count of each."""
-        if self._cache_directory and len(cache := self._open_cache(sources, cache_name)):
-            return cache, cache.load_source_row_counts() if len(sources) > 1 else [len(cache)]
-        row_counts: list[int] = []
-        chunks = _read_sources(
-            sources, self._encode_file, self._cancellation, self._retained_rows, row_counts
-        )
-        loaded, row_count = [np.empty((0, self._width), np.int32)], 0
-        for chunk in chunks:
-            loaded.append(chunk)
-            row_count += len(chunk)
-            if row_count > self._max_row_count:
-                cache = self._open_cache(sources, cache_name)
-                cache.write_rows(itertools.chain(loaded, chunks))
-                if len(sources) > 1:
-                    cache.save_source_row_counts(row_counts)
-                return cache, row_counts
-        return np.concatenate(loaded), row_counts
+        self,
+        readers: Mapping[str, RowReader],
+        cache_name: str,
+        known_arrays: Mapping[str, Rows],
+        known_cache: RowCache | None,
+    ) -> tuple[Rows | CachedRows, dict[str, Rows]]:
+        """Return the rows of all parts. If they fit in memory, also return each part's view."""
+        cache = RowCache(self._get_cache_directory() / cache_name, self._width, readers)
+        empty = np.empty((0, self._width), np.int32)
+        arrays: dict[str, Rows] = {}
+        row_count = 0
+        for digest, read_rows in readers.items():
+            if known_cache:
+                cache.link_part(digest, known_cache)
+            if digest not in cache.row_counts:
+                chunks = iter([known_arrays[digest]]) if digest in known_arrays else read_rows()
+                loaded = [empty]
+                for chunk in chunks:
+                    loaded.append(chunk)
+                    if row_count + sum(map(len, loaded)) > self._max_row_count:
+                        cache.write_rows(digest, itertools.chain(loaded, chunks))
+                        break
+                else:
+                    arrays[digest] = np.concatenate(loaded)
+            row_count += len(arrays[digest]) if digest in arrays else cache.row_counts[digest]
+        # The allocator would keep the decoding buffers, in each of up to 1,000 processes.
+        pa.default_memory_pool().release_unused()
+        if row_count > self._max_row_count:
+            for digest, rows in arrays.items():
+                cache.write_rows(digest, [rows])
+            return CachedRows(cache, readers), {}
+        for digest, count in cache.row_counts.items():
+            blocks = list(range(-(-count // BLOCK_ROW_COUNT)))
+            arrays[digest] = cache.read_blocks(digest, blocks, readers[digest])
+        parts = [arrays[digest] for digest in readers]
+        rows = parts[0] if len(parts) == 1 else np.concatenate([empty, *parts])
+        views = np.split(rows, list(itertools.accumulate(map(len, parts))))
+        return rows, dict(zip(readers, views, strict=False))
 
-    def _open_cache(self, sources: _Sources, cache_name: str) -> CacheFile:
+    def _get_cache_directory(self) -> Path:
+        """A temporary directory exists only once a cache file is written to it."""
         if self._cache_directory is None:
-            self._cache_directory = Path(tempfile.mkdtemp(prefix="gradmesh-"))
+            self._cache_directory = Path(tempfile.gettempdir(), f"gradmesh-{secrets.token_hex(8)}")
             weakref.finalize(self, rmtree, self._cache_directory, ignore_errors=True)
-        read_source = partial(_read_sources, sources, self._encode_file, self._cancellation, {}, [])
-        directory = self._cache_directory / cache_name
-        return CacheFile(directory, self._compute_digest(sources), self._width, read_source)
+        return self._cache_directory
 
-    def _compute_digest(self, sources: _Sources) -> str:
-        digest = xxhash.xxh3_128(
-            f"{self._encoding.compute_fingerprint()} {self._max_row_count}".encode()
-        )
-        digest.update(msgspec.json.encode(self._roles) if self._roles else b"")
-        for file, stripes in sources:
-            row_groups = (
-                None
-                if stripes is None
-                else [(item.group.index, item.group.stripe_count, item.indexes) for item in stripes]
+    def _read_source(self, source: Source, config: DataConfig) -> Iterator[Rows]:
+        if source.file.is_overwritten:
+            raise GradmeshError(
+                f"{source.file}: the file was overwritten, and the cache lacks its earlier rows"
             )
-            with translate_read_errors(path := file.path):
-                status = path.stat()
-            # An append does not change a listed version, which has its own cache directory.
-            version = [file.byte_count] if file.byte_count else [status.st_size, status.st_mtime_ns]
-            identity = (os.path.abspath(path), *version, row_groups)
-            digest.update(ascii((identity, file.name, file.compute_table_digest())).encode())
-        return digest.hexdigest()
+        encode = self._roles.encode_file if self._roles else encode_file
+        for batch in encode(source.file, self._encoding, config, row_groups=source.row_groups):
+            if self._cancellation.is_set():
+                raise CancelledError
+            rows = pack_rows(batch)
+            if batch.times is not None:
+                is_selected = source.times.compute_mask(batch.times)
+                if np.isnan(batch.labels[is_selected]).any():
+                    raise _build_changed_error(source.file.path)
+                rows = rows if source.times == ALL_TIMES else rows[is_selected]
+            yield rows
 
 
 def create_generator(seed: int, stream: int, position: int) -> np.random.Generator:
     return np.random.default_rng([stream, *divmod(position, 2**32), seed % 2**64])
 
 
-def _list_sources(stripes: Sequence[Stripes]) -> _Sources:
-    by_file = itertools.groupby(stripes, lambda item: item.group.file)
-    return [(file, list(file_stripes)) for file, file_stripes in by_file]
-
-
-def _read_sources(
-    sources: _Sources,
-    encode_rows: Callable[..., Iterator[Batch]],
-    cancellation: Event,
-    retained_rows: dict[str, Iterator[Rows]],
-    row_counts: list[int],
-) -> Iterator[Rows]:
-    """Append the row count of each source to `row_counts`."""
-    for file, stripes in sources:
-        if file.is_overwritten and file.name not in retained_rows:
-            raise _build_overwritten_error(file)
-        row_groups = None if stripes is None else [item.group.index for item in stripes]
-        chunks = retained_rows.get(file.name) or map(
-            pack_rows, encode_rows(file, row_groups=row_groups)
-        )
-        row_counts.append(0)
-        for chunk in chunks if stripes is None else _select_stripes(chunks, stripes):
-            if cancellation.is_set():
-                raise CancelledError
-            row_counts[-1] += len(chunk)
-            yield chunk
-    # The allocator would keep the decoding buffers, in each of up to 1,000 processes.
-    pa.default_memory_pool().release_unused()
+def _group_stripes(stripes: Sequence[Stripes]) -> Iterator[tuple[Source, list[Stripes]]]:
+    """Yield the row groups that `stripes` has of each source."""
+    for source, members in itertools.groupby(stripes, lambda item: item.group.source):
+        items = list(members)
+        yield Source(source.file, tuple(item.group.index for item in items), source.times), items
 
 
 def _select_stripes(chunks: Iterator[Rows], stripes: list[Stripes]) -> Iterator[Rows]:
@@ -338,7 +342,7 @@ def _select_stripes(chunks: Iterator[Rows], stripes: list[Stripes]) -> Iterator[
     for chunk in chunks:
         while len(mask) < len(chunk):
             if (next_mask := next(masks, None)) is None:
-                raise _build_changed_error(stripes[0].group.file.path)
+                raise _build_changed_error(stripes[0].group.source.file.path)
             mask = np.concatenate([mask, next_mask])
         yield chunk[mask[: len(chunk)]]
         mask = mask[len(chunk) :]
@@ -346,10 +350,6 @@ def _select_stripes(chunks: Iterator[Rows], stripes: list[Stripes]) -> Iterator[
 
 def _build_changed_error(path: Path) -> GradmeshError:
     return GradmeshError(f"{path}: a file changed during training; restart the worker")
-
-
-def _build_overwritten_error(file: DataFile) -> GradmeshError:
-    return GradmeshError(f"{file}: the file was overwritten, and the cache lacks its earlier rows")
 
 
 def _locate_part(sizes: NDArray[np.int64], start: int, position: int) -> tuple[int, range]:

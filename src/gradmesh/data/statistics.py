@@ -35,9 +35,9 @@ from gradmesh.data.encoding import (
     NumericFeature,
     TimestampFeature,
 )
-from gradmesh.data.files import read_chunks
 from gradmesh.data.frequencies import estimate_frequencies
 from gradmesh.data.key_text import normalize_keys
+from gradmesh.data.memo import Memo
 from gradmesh.data.profiling import ColumnKind, ColumnProfiler, ColumnStatistics
 from gradmesh.data.row_identity import (
     RowIdentity,
@@ -49,6 +49,7 @@ from gradmesh.data.row_identity import (
 from gradmesh.data.shard_fingerprint import ShardFingerprint, compute_shard_fingerprint
 from gradmesh.data.shard_id import ShardLocation, locate_shard
 from gradmesh.data.shards import list_data_files
+from gradmesh.data.time_window import read_source_chunks, select_window_rows
 from gradmesh.data.values import parse_labels
 from gradmesh.errors import InputError
 
@@ -84,17 +85,20 @@ def compute_statistics(
     allows_merged_keys: bool = False,
     column_names: Collection[str] | None = None,
 ) -> ShardStatistics:
-    """Validate and summarize the shard at `path` in one streaming pass.
+    """Validate and summarize the rows that the shard at `path` is trained on, in one pass.
 
     Args:
         allows_merged_keys: Accept keys such as 1.1 and 1.10 in one file, which encode as one key.
         column_names: Of the undeclared columns, read only these.
     """
     roles, id_column = config.get_roles(), normalize_name(config.id_column or "")
+    unused_names = {name for name, role in roles.items() if role == "ignore"}
+    unused_names -= {id_column} - {""}
+    time_name = normalize_name(config.time_column or "")
     selection = ColumnSelection(
-        required=[
-            name for name, role in roles.items() if role != "ignore" or (name and name == id_column)
-        ],
+        required=dict.fromkeys(
+            [*(name for name in roles if name not in unused_names), *config.list_row_columns()]
+        ),
         is_optional=lambda name: (
             name not in roles and (column_names is None or name in column_names)
         ),
@@ -102,11 +106,17 @@ def compute_statistics(
     profilers: dict[str, ColumnProfiler] = {}
     files_with_rows: dict[str, DataFile] = {}
     row_count = positive_count = 0
-    for file in list_data_files(path):
-        for chunk in read_chunks(file, selection):
+    window_rows = select_window_rows(list_data_files(path), config, Memo())
+    if window_rows.problems:
+        raise InputError(window_rows.problems[0])
+    for source in window_rows.sources:
+        file = source.file
+        for chunk in read_source_chunks(source, selection, config):
             labels = parse_labels(chunk.pop(normalize_name(config.label)))
             if id_column and roles[id_column] in ("id_column", "ignore"):
                 normalize_keys(chunk.pop(id_column))
+            if time_name in unused_names:
+                chunk.pop(time_name, None)
             if row_count == 0:
                 first_file = file
                 profilers = {
@@ -125,6 +135,11 @@ def compute_statistics(
             files_with_rows[file.name] = file
             row_count += len(labels)
             positive_count += int(labels.sum())
+    if window_rows.newest_time is not None and not row_count:
+        raise InputError(
+            f'{path}: no row is older than data.label_delay = "{config.label_delay}" and within '
+            "data.window, measured from the shard's newest row; add older rows, or change the keys"
+        )
     columns = {
         name: profilers[name].build_statistics(f"{path}: column {name!r}", config.bucket_limit)
         for name in sorted(profilers)

@@ -14,6 +14,7 @@ from gradmesh.data.batch import Batch, BatchSource, concatenate_batches, select_
 from gradmesh.data.growing_shard import GrowingShard
 from gradmesh.data.row_cache import pack_rows, unpack_rows
 from gradmesh.data.sampler import ShardSampler
+from gradmesh.data.sources import ALL_TIMES, TimeRange
 from gradmesh.data.validation_record import (
     ValidationRecord,
     ValidationStore,
@@ -63,14 +64,16 @@ class ShardSplit:
         self._prepared: tuple[CountedSource, ValidationRecord, ValidationRecord] | None = None
         self._is_reported = False
         self._source = get_latest_source(self._shard)
+        self._times = _get_times(self._source)
         self._use_record(self._create_record(self._source, self._saved_record))
         if isinstance(shard, GrowingShard):
             shard.prepare_sampler = self._prepare_record
 
     def read_batch(self, step_index: int) -> Batch:
         batch = read_training_rows(self._shard, step_index)
-        if (source := get_latest_source(self._shard)) is not self._source:
-            self._source = source
+        source = get_latest_source(self._shard)
+        if source is not self._source or _get_times(source) != self._times:
+            self._source, self._times = source, _get_times(source)
             self._use_record(self._get_next_record(source, self._record))
             self._prepared = None
         if self._store and self._record is not self._saved_record:
@@ -89,8 +92,10 @@ class ShardSplit:
     def _get_next_record(
         self, source: CountedSource, previous: ValidationRecord
     ) -> ValidationRecord:
-        if (prepared := self._prepared) and prepared[0] is source and prepared[1] is previous:
-            return prepared[2]
+        prepared_source, predecessor, record = self._prepared or (None, None, previous)
+        is_prepared = prepared_source is source and predecessor is previous
+        if is_prepared and record.times == _get_times(source):
+            return record
         # The shard replaces or reports unreadable files when training reaches them.
         with suppress(GradmeshError):
             return self._create_record(source, previous)
@@ -101,10 +106,11 @@ class ShardSplit:
     ) -> ValidationRecord:
         if not (self._store and isinstance(source, ShardSampler)):
             return self._collect_rows(source)
-        entries = list_entries(source.files, previous)
-        if previous and (entries == previous.files or not previous.is_trusted):
+        entries, times = list_entries(source.files, previous), source.window_rows.times
+        is_current = previous and (entries, times) == (previous.files, previous.times)
+        if previous and (is_current or not previous.is_trusted):
             return previous
-        record = replace(self._collect_rows(source), files=entries)
+        record = replace(self._collect_rows(source), files=entries, times=times)
         return track_changes(previous, record, source) if previous else record
 
     def _collect_rows(self, source: CountedSource) -> ValidationRecord:
@@ -154,6 +160,10 @@ def read_training_rows(source: BatchSource, step_index: int) -> Batch:
         if len(rows.labels) or not len(batch.labels):
             return rows
     return Batch(batch.numeric, batch.categorical, batch.labels)
+
+
+def _get_times(source: CountedSource) -> TimeRange:
+    return source.window_rows.times if isinstance(source, ShardSampler) else ALL_TIMES
 
 
 def _get_mask(batch: Batch) -> NDArray[np.bool_]:

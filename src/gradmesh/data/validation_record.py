@@ -18,6 +18,7 @@ from msgspec.structs import replace
 from gradmesh.data.data_file import DataFile
 from gradmesh.data.growing_shard import EventWriter
 from gradmesh.data.sampler import ShardSampler
+from gradmesh.data.sources import ALL_TIMES, TimeRange
 from gradmesh.errors import translate_os_errors
 from gradmesh.paths import read_file, suppress_absence
 from gradmesh.storage.files import write_atomically
@@ -37,7 +38,7 @@ class FileEntry(Struct, frozen=True, array_like=True):
 
 
 class ValidationRecord(Struct, frozen=True):
-    """`rows` are the packed validation rows of `files`. The flags cover all earlier file sets.
+    """`rows` are the validation rows of `files` in `times`. The flags cover all earlier file sets.
 
     Attributes:
         has_renumbered_rows: Whether a file was added whose rows have only their numbers.
@@ -50,6 +51,7 @@ class ValidationRecord(Struct, frozen=True):
     files: tuple[FileEntry, ...] = ()
     has_renumbered_rows: bool = False
     has_removed_files: bool = False
+    times: TimeRange = ALL_TIMES
 
     @property
     def is_trusted(self) -> bool:
@@ -116,7 +118,7 @@ def track_changes(
     old, new = ([replace(e, modified_ns=0) for e in r.files] for r in (previous, record))
     files = dict(zip(new, sampler.files, strict=True))
     added, removed = set(new).difference(old), set(old).difference(new)
-    if old == new and record.rows != previous.rows:
+    if old == new and record.times == previous.times and record.rows != previous.rows:
         # An edit has preserved the size and the tail of some file.
         added, removed = set(new), set(old)
     else:

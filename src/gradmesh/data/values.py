@@ -3,6 +3,7 @@
 A value is converted, recognized as null, or rejected. It is never replaced silently.
 """
 
+import time
 from contextlib import suppress
 
 import numpy as np
@@ -33,6 +34,7 @@ _NUMERIC_NULL_TOKENS = (*NULL_TOKENS, "na", "nat", "none", "-", "?")
 
 _MAX_MAGNITUDE = float(np.finfo(np.float32).max)
 _PREFIX_LENGTH = 32
+_MAX_FUTURE_SECONDS = 365 * 86_400
 
 
 def is_number_type(data_type: pa.DataType) -> bool:
@@ -95,14 +97,32 @@ def parse_numbers(column: Column) -> NDArray[np.float64]:
     return numbers
 
 
-def parse_labels(column: Column) -> NDArray[np.float32]:
-    """Return the values of `column` as 0 or 1."""
+def parse_labels(column: Column, *, may_be_missing: bool = False) -> NDArray[np.float32]:
+    """Return the values of `column` as 0 or 1, and NaN for a missing one."""
     problem = "the label is not 0, 1, true or false; convert the column, or correct data.label"
     aliases = {text: value for spelling in BOOLEAN_SPELLINGS for text, value in spelling.items()}
     labels = _convert_to_floats(column, aliases, problem)
-    _reject_rows(column, np.isnan(labels), "the label is missing; remove rows without a label")
-    _reject_rows(column, (labels != 0) & (labels != 1), problem)
+    is_missing = np.isnan(labels)
+    if not may_be_missing:
+        remedy = "remove rows without a label, or let data.label_delay cover them"
+        _reject_rows(column, is_missing, f"the label is missing; {remedy}")
+    _reject_rows(column, (labels != 0) & (labels != 1) & ~is_missing, problem)
     return labels.astype(np.float32)
+
+
+def compute_max_row_time() -> float:
+    """A later time, such as 9999-12-31, would move every other row out of the window."""
+    return time.time() + _MAX_FUTURE_SECONDS
+
+
+def parse_row_times(column: Column) -> NDArray[np.float64]:
+    """As `parse_timestamps`, for `data.time_column`."""
+    times = parse_timestamps(column)
+    problem = "data.time_column has no value; remove the row, or give it a time"
+    _reject_rows(column, np.isnan(times), problem)
+    problem = "the time is over a year in the future; correct it, or this machine's clock"
+    _reject_rows(column, times > compute_max_row_time(), problem)
+    return times
 
 
 def parse_timestamps(column: Column) -> NDArray[np.float64]:

@@ -13,7 +13,7 @@ from threadpoolctl import ThreadpoolController
 
 from gradmesh.arrays import FloatVector
 from gradmesh.data.batch import BatchSource
-from gradmesh.data.growing_shard import GrowingShard
+from gradmesh.data.growing_shard import GrowingShard, get_latest_sampler
 from gradmesh.data.sampler import ShardSampler
 from gradmesh.data.validation import CountedSource
 from gradmesh.data.validation_record import ValidationStore
@@ -96,7 +96,8 @@ def run_worker(
         with _close_on_thread(shard):
             # A shard that does not fit the encoding must fail before the worker joins.
             shard.read_batch(step_index)
-            if (row_count := kit.get_row_count(index)) and not shard.row_count:
+            row_count, sampler = kit.get_row_count(index), get_latest_sampler(shard)
+            if row_count and not shard.row_count and sampler.window_rows.newest_time is None:
                 raise InputError(
                     f"{data_path} has no rows, but worker {index} was provisioned with "
                     f"{row_count:,}; mount or restore its shard, and start it again"
@@ -150,6 +151,7 @@ def create_sampler(
 ) -> ShardSampler:
     training = manifest.job.training
     seed = training.seed * _SEED_STRIDE + index
+    options.setdefault("config", manifest.job.data)
     if "roles" not in options:
         row_count = manifest.row_counts[index] if index < len(manifest.row_counts) else 0
         options["roles"] = create_row_roles(manifest, row_count)
@@ -222,4 +224,5 @@ def _open_shard(
         cache_directory,
         event_log.write_event,
         _MAX_UNAPPLIED_ROUNDS * manifest.create_protocol_settings().local_steps,
+        manifest.job.data,
     )

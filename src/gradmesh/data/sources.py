@@ -1,0 +1,72 @@
+"""The unit in which rows are read and cached: a file, or some of its row groups."""
+
+import math
+import os
+from collections.abc import Iterator, Sequence
+from typing import NamedTuple
+
+import numpy as np
+import xxhash
+from msgspec import Struct
+from numpy.typing import NDArray
+
+from gradmesh.data.columns import Column, ColumnSelection
+from gradmesh.data.data_file import DataFile
+from gradmesh.data.files import read_chunks, translate_read_errors
+from gradmesh.data.parquet_files import count_stored_rows, open_parquet, split_deletion_mask
+
+
+class TimeRange(NamedTuple):
+    """Seconds since 1970, from `start` and before `stop`."""
+
+    start: float = -math.inf
+    stop: float = math.inf
+
+    def compute_mask(self, times: NDArray[np.float64]) -> NDArray[np.bool_]:
+        return (self.start <= times) & (times < self.stop)
+
+
+ALL_TIMES = TimeRange()
+
+
+class Source(Struct, frozen=True, gc=False):
+    """The rows of `file` that are in `row_groups` and `times`. None selects all row groups."""
+
+    file: DataFile
+    row_groups: tuple[int, ...] | None = None
+    times: TimeRange = ALL_TIMES
+
+    def compute_digest(self) -> str:
+        """Identify the rows. An append does not change a listed version of a file."""
+        file, path = self.file, self.file.path
+        version = file.byte_count, file.modified_ns
+        if file.modified_ns is None:
+            with translate_read_errors(path):
+                status = path.stat()
+            version = file.byte_count or status.st_size, status.st_mtime_ns
+        identity = os.path.abspath(path), file.name, version, file.compute_table_digest()
+        return xxhash.xxh3_128_hexdigest(ascii((identity, self.row_groups, self.times)).encode())
+
+
+def count_group_rows(file: DataFile) -> list[int]:
+    """Return the row count of each row group, without deleted rows."""
+    with translate_read_errors(file.path), open_parquet(file.path) as parquet:
+        row_counts = count_stored_rows(parquet.metadata)
+        masks = split_deletion_mask(file, row_counts)
+    return [int(np.count_nonzero(~mask)) for mask in masks] or row_counts
+
+
+def iterate_group_slices(
+    file: DataFile, names: Sequence[str], row_groups: Sequence[int] | None, row_counts: list[int]
+) -> Iterator[tuple[dict[str, Column], list[tuple[int, slice]]]]:
+    """Yield each chunk, with the slice of it that each item of `row_counts` has.
+
+    The last item has all further rows.
+    """
+    stops = np.cumsum([*row_counts[:-1], 1 << 62])
+    for chunk in read_chunks(file, ColumnSelection(dict.fromkeys(names)), row_groups):
+        offset, size = chunk[names[0]].row_offset, len(chunk[names[0]].values)
+        first, last = stops.searchsorted([offset, offset + size - 1], "right").tolist()
+        ends = np.minimum(stops[first : last + 1] - offset, size).tolist()
+        ranges = zip(range(first, last + 1), [0, *ends], ends, strict=False)
+        yield chunk, [(index, slice(start, stop)) for index, start, stop in ranges if start < stop]

@@ -1,0 +1,202 @@
+"""Selects the rows whose age is within `data.label_delay` and `data.window`.
+
+Each file's range of times is read once, from its footer if possible. A new file therefore causes
+only the sources at the two ends of the window to be read again. See journal/time-windows.md.
+"""
+
+import itertools
+import json
+import math
+from collections.abc import Iterator, Sequence
+from functools import partial
+from typing import NamedTuple
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+from msgspec import Struct
+
+from gradmesh.data import values
+from gradmesh.data.columns import Column, ColumnSelection
+from gradmesh.data.config import DataConfig, normalize_name
+from gradmesh.data.data_file import DataFile
+from gradmesh.data.files import (
+    is_parquet,
+    read_chunks,
+    select_partition_values,
+    translate_read_errors,
+)
+from gradmesh.data.memo import Memo
+from gradmesh.data.parquet_files import count_stored_rows, open_parquet, read_statistics
+from gradmesh.data.sources import (
+    ALL_TIMES,
+    Source,
+    TimeRange,
+    count_group_rows,
+    iterate_group_slices,
+)
+
+# A Parquet file is divided into sources, so that an end of the window covers only a part of it.
+MIN_SOURCE_ROW_COUNT = 1 << 20
+_MAX_SOURCES_PER_FILE = 16
+_TICKS_PER_SECOND = {"milliseconds": 10**3, "microseconds": 10**6, "nanoseconds": 10**9}
+
+
+class _Span(Struct, array_like=True, gc=False):
+    """The times in one row group, or in a CSV file."""
+
+    row_count: int = 0
+    min_time: float = math.inf
+    max_time: float = -math.inf
+    may_lack_labels: bool = False
+
+
+class WindowRows(NamedTuple):
+    """`problems` has a message for each file whose rows lack a label that is due."""
+
+    sources: list[Source]
+    times: TimeRange = ALL_TIMES
+    newest_time: float | None = None
+    problems: tuple[str, ...] = ()
+
+
+def select_window_rows(files: Sequence[DataFile], config: DataConfig, memo: Memo) -> WindowRows:
+    """Of a file that lacks a label in the window, only the rows before that one are selected.
+
+    Its later labels may be those that arrive first, such as the confirmed frauds.
+    """
+    if config.time_column is None:
+        return WindowRows(list(map(Source, files)))
+    columns = f"{config.time_column} {config.label} {config.label_delay is None}"
+    file_spans = [
+        memo.get_value(
+            f"times {columns} {Source(file).compute_digest()}",
+            list[_Span],
+            partial(_read_spans, file, config),
+        )
+        for file in files
+    ]
+    newest_time = max((s.max_time for spans in file_spans for s in spans), default=-math.inf)
+    if newest_time == -math.inf:
+        return WindowRows([])
+    window = TimeRange(
+        float(np.floor(newest_time - config.window_seconds)) + 1,
+        float(np.floor(newest_time - config.label_delay_seconds)) + 1,
+    )
+    sources, problems = list[Source](), []
+    for file, spans in zip(files, file_spans, strict=True):
+        stop = window.stop
+        for source in _list_sources(file, spans, window):
+            if any(spans[index].may_lack_labels for index in source.row_groups or [0]):
+                key = f"unlabelled {columns} {source.compute_digest()}"
+                find_time = partial(_find_unlabelled_time, source, config)
+                stop = min(stop, memo.get_value(key, float, find_time))
+        sources += _list_sources(file, spans, TimeRange(window.start, stop))
+        if stop < window.stop:
+            problems.append(
+                f"{file}: column {config.label!r}: a row that is older than data.label_delay = "
+                f'"{config.label_delay}" has no label, so the later rows of the file are not '
+                "trained on; write the file again with its labels, or raise data.label_delay"
+            )
+    return WindowRows(sources, window, newest_time, tuple(problems))
+
+
+def read_source_chunks(
+    source: Source, selection: ColumnSelection, config: DataConfig
+) -> Iterator[dict[str, Column]]:
+    """Yield the non-empty chunks of `source`. `selection` must have the time column, if any."""
+    for chunk in read_chunks(source.file, selection, source.row_groups):
+        if source.times != ALL_TIMES:
+            times = values.parse_row_times(chunk[normalize_name(config.time_column or "")])
+            if not len(indexes := source.times.compute_mask(times).nonzero()[0]):
+                continue
+            chunk = {name: column.take_rows(indexes) for name, column in chunk.items()}
+        yield chunk
+
+
+def _list_sources(file: DataFile, spans: list[_Span], window: TimeRange) -> Iterator[Source]:
+    """A source that lies within `window` has a digest that does not depend on it."""
+    starts = [0, *itertools.accumulate(span.row_count for span in spans)]
+    size = max(MIN_SOURCE_ROW_COUNT, starts[-1] // _MAX_SOURCES_PER_FILE)
+    selected = (
+        index
+        for index, span in enumerate(spans)
+        if span.max_time >= window.start and span.min_time < window.stop
+    )
+    for _, members in itertools.groupby(selected, lambda index: starts[index] // size):
+        indexes = tuple(members)
+        times = TimeRange(
+            window.start if min(spans[i].min_time for i in indexes) < window.start else -math.inf,
+            window.stop if max(spans[i].max_time for i in indexes) >= window.stop else math.inf,
+        )
+        yield Source(file, None if len(indexes) == len(spans) else indexes, times)
+
+
+def _find_unlabelled_time(source: Source, config: DataConfig) -> float:
+    time_name, label = normalize_name(config.time_column or ""), normalize_name(config.label)
+    first_time = math.inf
+    for chunk in read_source_chunks(source, ColumnSelection([time_name, label]), config):
+        if (is_missing := np.isnan(values.parse_labels(chunk[label], may_be_missing=True))).any():
+            first_time = min(first_time, values.parse_row_times(chunk[time_name])[is_missing].min())
+    return float(first_time)
+
+
+def _read_spans(file: DataFile, config: DataConfig) -> list[_Span]:
+    time_name, label = normalize_name(config.time_column or ""), normalize_name(config.label)
+    row_counts = [0]
+    if is_parquet(file.path):
+        if (spans := _read_footer_spans(file, time_name, config)) is not None:
+            return spans
+        row_counts = count_group_rows(file)
+    spans = [_Span() for _ in row_counts]
+    for chunk, slices in iterate_group_slices(file, [time_name, label], None, row_counts):
+        times = values.parse_row_times(chunk[time_name])
+        labels = values.parse_labels(chunk[label], may_be_missing=config.label_delay is not None)
+        for index, part in slices:
+            span = spans[index]
+            span.row_count += len(times[part])
+            span.min_time = min(span.min_time, float(times[part].min()))
+            span.max_time = max(span.max_time, float(times[part].max()))
+            span.may_lack_labels |= bool(np.isnan(labels[part]).any())
+    return spans
+
+
+def _read_footer_spans(file: DataFile, time_name: str, config: DataConfig) -> list[_Span] | None:
+    """Return None unless the footer or the partition shows that all times are valid."""
+    partition = select_partition_values(file, ColumnSelection([time_name])).get(time_name)
+    with translate_read_errors(file.path), open_parquet(file.path) as parquet:
+        row_counts = count_stored_rows(parquet.metadata)
+        time_statistics = read_statistics(file, parquet, time_name)
+        label_statistics = read_statistics(file, parquet, normalize_name(config.label))
+        if (file.table_entry and file.table_entry.deletion_mask) or not any(row_counts):
+            return None
+        if time_statistics is None and partition:
+            column = Column(file.path, time_name, pa.repeat(partition[0], 1), 0, partition[1])
+            bounds = [tuple(values.parse_row_times(column).tolist() * 2)] * len(row_counts)
+        else:
+            bounds = list(map(_convert_bounds, time_statistics or [None]))
+        if not all(item and item[1] <= values.compute_max_row_time() for item in bounds):
+            return None
+        # The null count does not cover NaN or a text such as "N/A".
+        has_labels = [
+            config.label_delay is None
+            or bool(item and not item.null_count and item.physical_type[:3] in ("INT", "BOO"))
+            for item in label_statistics or [None] * len(row_counts)
+        ]
+    return [
+        _Span(row_count, min_time, max_time, not is_labelled) if row_count else _Span()
+        for row_count, (min_time, max_time), is_labelled in zip(
+            row_counts, bounds, has_labels, strict=True
+        )
+    ]
+
+
+def _convert_bounds(statistics: pq.Statistics | None) -> tuple[float, ...]:
+    """Return the first and the last time, or nothing if they are unknown or a time is null."""
+    if statistics is None or statistics.null_count:
+        return ()
+    logical_type = json.loads(statistics.logical_type.to_json())
+    bounds = statistics.min_raw, statistics.max_raw
+    if logical_type["Type"] == "Timestamp":
+        return tuple(float(b // _TICKS_PER_SECOND[logical_type["timeUnit"]]) for b in bounds)
+    return tuple(86_400.0 * bound for bound in bounds) if logical_type["Type"] == "Date" else ()
