@@ -57,6 +57,34 @@ groups:
           summary: Workers in site {{ $labels.site }} do not train on some files of their shards.
           remedy: "`gradmesh audit KIT` lists the files and the causes. Correct or delete the files."
 
+      # The limit is 10% above the mean of the previous day, plus three standard errors, which follow
+      # from the number of positives. The rule has no baseline during a job's first hour.
+      - alert: GradmeshLossRising
+        expr: >
+          quantile by (job_id, site) (0.5, label_replace(
+            gradmesh_site_validation_log_loss
+              / avg_over_time(gradmesh_site_validation_log_loss[1d] offset 1h)
+              - 3 / sqrt(gradmesh_site_validation_rows * gradmesh_site_validation_positive_rate),
+            "site", "$1", "exported_site", "(.+)")) > 1.1
+        for: 10m
+        labels:
+          severity: warning
+        annotations:
+          summary: The validation loss of site {{ $labels.site }} has risen.
+          remedy: Check the labels of its newest files. After correcting them, `gradmesh restore` undoes their training.
+
+      # Set the limit to about twice the time between two files.
+      - alert: GradmeshDataStale
+        expr: >
+          quantile by (job_id, site) (0.5,
+            label_replace(gradmesh_site_newest_row_age_seconds, "site", "$1", "exported_site", "(.+)")) > 2 * 86400
+        for: 10m
+        labels:
+          severity: warning
+        annotations:
+          summary: A worker in site {{ $labels.site }} has no row from the last two days.
+          remedy: Find it with `gradmesh status KIT`. Check the export of its files, and its rejected files.
+
       # The median ignores a cut-off worker, to which all others look unreachable.
       - alert: GradmeshWorkerUnreachable
         expr: >

@@ -33,6 +33,24 @@ tests:
           - {labels: '{alertname="GradmeshClockStalled"}', value: 1}
           - {labels: '{alertname="GradmeshCertificateExpiring"}', value: 1}
           - {labels: '{alertname="GradmeshMetricsAbsent"}', value: 1}
+  # The loss of both sites rises by a third, which 16 positives do not prove. West gets no more rows.
+  - interval: 1m
+    input_series:
+      - {series: 'gradmesh_site_validation_log_loss{job_id="a",site="east"}', values: 0.03x180 0.04x60}
+      - {series: 'gradmesh_site_validation_rows{job_id="a",site="east"}', values: 100000x250}
+      - {series: 'gradmesh_site_validation_positive_rate{job_id="a",site="east"}', values: 0.01x250}
+      - {series: 'gradmesh_site_validation_log_loss{job_id="a",site="west"}', values: 0.03x180 0.04x60}
+      - {series: 'gradmesh_site_validation_rows{job_id="a",site="west"}', values: 1600x250}
+      - {series: 'gradmesh_site_validation_positive_rate{job_id="a",site="west"}', values: 0.01x250}
+      - {series: 'gradmesh_site_newest_row_age_seconds{job_id="a",site="east"}', values: 80000+60x250}
+      - {series: 'gradmesh_site_newest_row_age_seconds{job_id="a",site="west"}', values: 161400+60x250}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 3h, exp_samples: []}
+      - expr: count by (alertname, site) (ALERTS{alertstate="firing"})
+        eval_time: 220m
+        exp_samples:
+          - {labels: '{alertname="GradmeshLossRising",site="east"}', value: 1}
+          - {labels: '{alertname="GradmeshDataStale",site="west"}', value: 1}
   # The scrape target has its own `site` label.
   - interval: 1m
     input_series:

@@ -5,7 +5,12 @@ from typing import TYPE_CHECKING
 
 import typer
 
-from gradmesh.client.descriptions import describe_wait, format_indexes, list_membership_warnings
+from gradmesh.client.descriptions import (
+    describe_wait,
+    format_age,
+    format_indexes,
+    list_membership_warnings,
+)
 
 if TYPE_CHECKING:
     from gradmesh.audit.offline import AuditReport
@@ -122,7 +127,11 @@ def print_status(status: "JobStatus") -> None:
         ]
         for w in status.workers
     )
+    ages = [format_age(worker.newest_row_age_seconds) for worker in status.workers]
+    if any(ages):
+        rows = [[*row, age] for row, age in zip(rows, ["newest_row_age", *ages], strict=True)]
     print_table(rows)
+    print_quality(status)
     for worker in status.workers:
         if worker.effective_weight < LIMITED_WEIGHT:
             print_limit(worker.index, worker.effective_weight)
@@ -133,6 +142,19 @@ def print_status(status: "JobStatus") -> None:
         print(wait)
     for warning in list_membership_warnings(status):
         print(warning)
+
+
+def print_quality(status: "JobStatus") -> None:
+    from gradmesh.monitoring.quality import Quality
+
+    if status.quality:
+        names = Quality.__struct_fields__
+        rows = [[item.site, *_format_fields(item, names)] for item in status.quality]
+        print("\nquality on validation rows:")
+        print_table([["site", *names], *rows])
+        print()
+    elif status.term and not status.has_validation_rows:
+        print("quality: not measured, because the job has no training.validation_fraction")
 
 
 def print_rejected_files(rejections: "Sequence[WorkerRejections]", indent: str = "") -> None:

@@ -18,6 +18,7 @@ from gradmesh.protocol import LIMITED_WEIGHT
 
 # The title, two headers, two blank lines, the count of omitted workers, and the cursor.
 _FIXED_LINE_COUNT = 7
+_QUALITY_FIELDS = ("log_loss", "roc_auc", "recall_at_1_percent")
 _CLEAR_SCREEN = "\x1b[H\x1b[J"
 
 
@@ -41,7 +42,13 @@ def print_overview(status: JobStatus, line_count: int) -> None:
     for worker in status.workers:
         sites[worker.site].append(worker)
     rows = [[site, *_summarize_site(workers)] for site, workers in sites.items()]
-    output.print_table([["site", "round", "loss", "workers"], *rows])
+    rows.insert(0, ["site", "round", "loss", "workers"])
+    if qualities := {quality.site: quality for quality in status.quality}:
+        rows[0][3:3] = _QUALITY_FIELDS
+        for row, site in zip(rows[1:], sites, strict=True):
+            values = (getattr(qualities.get(site), name, None) for name in _QUALITY_FIELDS)
+            row[3:3] = map(output.format_number, values)
+    output.print_table(rows)
     workers = sorted(status.workers, key=lambda w: _describe_state(w) in ("training", "finished"))
     shown = workers[: max(1, line_count - len(warning_lines) - len(sites) - _FIXED_LINE_COUNT)]
     rows = [

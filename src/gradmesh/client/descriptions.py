@@ -101,6 +101,15 @@ def describe_lost_defense(member_count: int) -> str:
     )
 
 
+def format_age(seconds: float | None) -> str | None:
+    """Use the units of `data.window`."""
+    if seconds is None:
+        return None
+    units = (("d", 86_400), ("h", 3600), ("m", 60))
+    unit, size = next((item for item in units if abs(seconds) >= item[1]), ("s", 1))
+    return f"{seconds / size:.1f}{unit}"
+
+
 def format_indexes(indexes: Iterable[int]) -> str:
     """Return a list of ranges, such as "0-3, 7"."""
     groups = groupby(enumerate(sorted(indexes)), key=lambda pair: pair[1] - pair[0])

@@ -17,6 +17,7 @@ from gradmesh.client.queries import query_all_workers
 from gradmesh.client.rejected_files import WorkerRejections, collect_rejected_files
 from gradmesh.client.run_directory import RunDirectory
 from gradmesh.client.states import read_newest_state, read_progress
+from gradmesh.monitoring.quality import SiteQuality, compute_row_ages, summarize_sites
 from gradmesh.protocol import (
     MemberStatus,
     TermStatus,
@@ -41,6 +42,7 @@ class WorkerSummary(Struct, kw_only=True):
         pid: None unless the worker is running as part of a local run.
         applied_weight: As in `MemberStatus`. None before the first round.
         debt: As in `MemberStatus`.
+        newest_row_age_seconds: None without `data.time_column`, and until the worker has reported.
     """
 
     index: int
@@ -52,6 +54,7 @@ class WorkerSummary(Struct, kw_only=True):
     effective_weight: float = 1.0
     applied_weight: float | None = None
     debt: float = 0.0
+    newest_row_age_seconds: float | None = None
 
 
 class JobStatus(Struct, frozen=True, kw_only=True):
@@ -76,6 +79,8 @@ class JobStatus(Struct, frozen=True, kw_only=True):
     expected_last_round: int | None = None
     has_pending_change: bool = False
     rejected_files: tuple[WorkerRejections, ...] = ()
+    quality: list[SiteQuality] = []
+    has_validation_rows: bool = False
 
 
 def get_job_status(path: Path) -> JobStatus:
@@ -100,6 +105,10 @@ def get_job_status(path: Path) -> JobStatus:
             worker.effective_weight = member.effective_weight
             if worker.round == 0 and member.commit_index and worker.loss is None:
                 worker.round = None
+    reports = next((answer.reports for answer in result.answers if answer.status is view), ())
+    for index, age_seconds in compute_row_ages(reports, time.time()).items():
+        if index in workers:
+            workers[index].newest_row_age_seconds = age_seconds
     return JobStatus(
         job_id=manifest.job_id,
         total_rounds=manifest.job.training.rounds,
@@ -115,6 +124,8 @@ def get_job_status(path: Path) -> JobStatus:
         and not view.final_digest
         and view.model_membership_version < cluster.membership.version,
         rejected_files=collect_rejected_files(cluster, view, statuses),
+        quality=summarize_sites(reports, view.members if view else ()),
+        has_validation_rows=bool(manifest.job.training.validation_fraction),
     )
 
 

@@ -3,7 +3,7 @@
 import itertools
 from collections.abc import Iterator
 from contextlib import suppress
-from typing import Protocol
+from typing import Protocol, runtime_checkable
 
 import numpy as np
 import xxhash
@@ -33,6 +33,7 @@ class CountedSource(BatchSource, Protocol):
         ...
 
 
+@runtime_checkable
 class Split(BatchSource, Protocol):
     """The `BatchSource` of the rows that are not withheld.
 

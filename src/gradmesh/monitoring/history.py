@@ -15,6 +15,7 @@ import msgspec
 from msgspec import Struct
 
 from gradmesh.migration.histories import convert_history
+from gradmesh.monitoring.quality import Quality, WorkerReport
 from gradmesh.protocol import Verdict, WorkerStatus
 
 HISTORY_FILE_NAME = "history.msgpack"
@@ -30,6 +31,7 @@ class Sample(Struct, frozen=True, kw_only=True, array_like=True):
     Attributes:
         round: The round of the latest observation, whose Unix time is `time`.
         site_losses: The median training loss of each site's reachable workers, averaged over time.
+        site_qualities: Each site's observation with the highest loss.
     """
 
     round: int
@@ -40,6 +42,7 @@ class Sample(Struct, frozen=True, kw_only=True, array_like=True):
     unreachable_count: int
     limited_count: int
     underweighted_count: int
+    site_qualities: dict[str, Quality] = {}
 
 
 class History(Struct, kw_only=True):
@@ -56,6 +59,7 @@ class History(Struct, kw_only=True):
     status: WorkerStatus
     samples: list[Sample]
     participation: dict[int, float]
+    reports: tuple[WorkerReport, ...] = ()
 
 
 def compute_observation_rounds(member_count: int) -> int:
@@ -102,6 +106,7 @@ def _merge_samples(earlier: Sample, later: Sample) -> Sample:
     site_losses = earlier.site_losses | later.site_losses
     for site, loss in earlier.site_losses.items():
         site_losses[site] = loss + weight * (site_losses[site] - loss)
+    qualities = [*earlier.site_qualities.items(), *later.site_qualities.items()]
     return Sample(
         round=later.round,
         time=later.time,
@@ -111,4 +116,5 @@ def _merge_samples(earlier: Sample, later: Sample) -> Sample:
         unreachable_count=max(earlier.unreachable_count, later.unreachable_count),
         limited_count=max(earlier.limited_count, later.limited_count),
         underweighted_count=max(earlier.underweighted_count, later.underweighted_count),
+        site_qualities=dict(sorted(qualities, key=lambda item: item[1].log_loss)),
     )

@@ -1,6 +1,7 @@
 """A worker's Prometheus metrics. The number of series depends on the sites, not on the workers."""
 
 import asyncio
+import time
 from collections import Counter
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager
@@ -15,6 +16,7 @@ from prometheus_client.registry import Collector
 from gradmesh.audit.weights import get_applied_weights, is_underweighted
 from gradmesh.errors import GradmeshError
 from gradmesh.monitoring.history import VERDICTS
+from gradmesh.monitoring.quality import WorkerReport, compute_row_ages, summarize_sites
 from gradmesh.monitoring.recorder import compute_site_losses
 from gradmesh.protocol import WaitReason, WorkerStateName, WorkerStatus
 from gradmesh.provisioning.manifest import Manifest
@@ -32,6 +34,7 @@ class MetricSource:
     manifest: Manifest
     status: WorkerStatus
     certificate_expiry: datetime
+    reports: tuple[WorkerReport, ...] = ()
 
 
 @contextmanager
@@ -75,7 +78,11 @@ class _WorkerCollector(Collector):
 
 def create_metrics(source: MetricSource) -> list[Metric]:
     """Every series has the label `job_id`, so that rules never combine two jobs."""
-    metrics = [*_create_worker_metrics(source), *_create_cluster_metrics(source.status)]
+    metrics = [
+        *_create_worker_metrics(source),
+        *_create_cluster_metrics(source.status),
+        *_create_quality_metrics(source),
+    ]
     for sample in (sample for metric in metrics for sample in metric.samples):
         sample.labels["job_id"] = source.manifest.job_id
     return metrics
@@ -138,6 +145,30 @@ def _create_cluster_metrics(status: WorkerStatus) -> Iterator[Metric]:
         ("leader", "The index of the worker that leads the term.", term.leader),
     ):
         yield _create_gauge(name, description, [], {(): value})
+
+
+def _create_quality_metrics(source: MetricSource) -> Iterator[Metric]:
+    status, ages = source.status, compute_row_ages(source.reports, time.time())
+    qualities = summarize_sites(source.reports, status.members)
+    for field, description in (
+        ("row_count", "The number"),
+        ("log_loss", "The log loss"),
+        ("roc_auc", "The ROC AUC"),
+        ("recall_at_1_percent", "The recall at 1% false positives"),
+        ("calibration_error", "The calibration error"),
+        ("predicted_rate", "The mean score"),
+        ("positive_rate", "The mean label"),
+    ):
+        # Prometheus reserves the suffix _count for histograms.
+        name = "site_validation_" + field.replace("row_count", "rows")
+        values = {(quality.site,): getattr(quality, field) for quality in qualities}
+        yield _create_gauge(name, f"{description} of a site's validation rows.", ["site"], values)
+    description = "The age of this worker's newest row."
+    yield _create_gauge("newest_row_age_seconds", description, [], {(): ages.get(status.index)})
+    site_ages = sorted((ages[m.index], m.site) for m in status.members if m.index in ages)
+    description = "The greatest age of the newest row among a site's workers."
+    max_ages = {(site,): age for age, site in site_ages}
+    yield _create_gauge("site_newest_row_age_seconds", description, ["site"], max_ages)
 
 
 def _create_gauge(

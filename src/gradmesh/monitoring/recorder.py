@@ -20,6 +20,7 @@ from gradmesh.monitoring.history import (
     compute_observation_rounds,
     read_history,
 )
+from gradmesh.monitoring.quality import QualityBoard, summarize_sites
 from gradmesh.protocol import MemberStatus, WorkerStatus
 from gradmesh.storage.files import write_atomically
 
@@ -40,6 +41,7 @@ class HistoryRecorder:
         self._samples = stored.samples if stored else []
         self._participation = ParticipationMeter(stored.participation if stored else {})
         self._neighbors = stored.status.neighbors if stored else ()
+        self.quality_board = QualityBoard()
         self._due_round = 1
         self._written_at = time.monotonic()
 
@@ -61,6 +63,7 @@ class HistoryRecorder:
             status=status,
             samples=self._samples,
             participation=self._participation.get_fractions(),
+            reports=self.quality_board.list_reports(),
         )
 
     def write_history(self) -> None:
@@ -85,6 +88,10 @@ class HistoryRecorder:
             unreachable_count=sum(member.state == "unreachable" for member in members),
             limited_count=sum(member.is_limited for member in members),
             underweighted_count=len(list_underweighted_workers(get_applied_weights(status))),
+            site_qualities={
+                item.site: item.get_quality()
+                for item in summarize_sites(self.quality_board.list_reports(), members)
+            },
         )
         add_sample(self._samples, sample)
 

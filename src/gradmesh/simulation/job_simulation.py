@@ -39,7 +39,6 @@ def simulate_job(job_path: Path, faults_path: Path | None = None, seed: int = 0)
             trainer,
             samplers[index],
             manifest.row_counts[index],
-            None,
             plan.initial_parameters,
         )
 

@@ -30,8 +30,9 @@ from gradmesh.worker.publication import (
     WorkerProgress,
     describe_model,
 )
+from gradmesh.worker.quality_gossip import QualityGossip, has_reports
 from gradmesh.worker.query_handler import answer_query
-from gradmesh.worker.rejected_files import add_rejected_files
+from gradmesh.worker.shard_learner import add_rejected_files
 from gradmesh.worker.successors import SuccessorClient
 
 # journal/worker-process.md has the measurements behind this limit.
@@ -58,6 +59,7 @@ class WorkerDriver(EndpointDriver):
             components.kit.manifest.create_hello(), self.apply_amendments
         )
         self._changes = ChangeDetector(self._node)
+        self._quality_gossip = QualityGossip(components, self._endpoint)
         self._is_poll_scheduled = False
         self._reported_progress: tuple[int | None, bool] = (None, False)
         self.result: TrainedModel | None = None
@@ -109,6 +111,9 @@ class WorkerDriver(EndpointDriver):
 
     def _receive_packet(self, peer: int, payload: Buffer, *, is_dialed: bool) -> None:
         try:
+            if has_reports(payload):
+                self._quality_gossip.receive_reports(payload)
+                return
             payload = unpack_payload(payload, self.components.max_message_bytes)
             self.components.observer.observe_receive(peer, payload)
             self._node.handle_packet(peer, is_dialed, decode_packet(payload), self._read_time())
@@ -221,6 +226,7 @@ class WorkerDriver(EndpointDriver):
         for log in self._changes.list_changes():
             self._write_event(log)
         self.components.observer.observe_status(round_number := node.reported_round)
+        self._quality_gossip.send_if_due()
         self.components.history_recorder.record_if_due(round_number)
         if round_number is not None:
             plan = node.committed_state.plan

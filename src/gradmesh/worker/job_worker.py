@@ -3,7 +3,7 @@
 import dataclasses
 import sys
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import ExitStack, closing, contextmanager
 from functools import partial
 from pathlib import Path
 from typing import Any, cast
@@ -15,7 +15,7 @@ from gradmesh.arrays import FloatVector
 from gradmesh.data.batch import BatchSource
 from gradmesh.data.growing_shard import GrowingShard, get_latest_sampler
 from gradmesh.data.sampler import ShardSampler
-from gradmesh.data.validation import CountedSource
+from gradmesh.data.validation import CountedSource, Split
 from gradmesh.data.validation_record import ValidationStore
 from gradmesh.errors import InputError
 from gradmesh.paths import (
@@ -40,7 +40,8 @@ from gradmesh.worker.lifecycle import ObserverFactory, create_null_observer, get
 from gradmesh.worker.model_output import MODEL_FILE_NAME, save_trained_model
 from gradmesh.worker.process import run_learner
 from gradmesh.worker.publication import TrainedModel
-from gradmesh.worker.rejected_files import RejectionReportingLearner
+from gradmesh.worker.scoring_learner import ScoringLearner
+from gradmesh.worker.shard_learner import ShardLearner
 
 # A process reads at most this many rounds beyond the data position of its stored version.
 _MAX_UNAPPLIED_ROUNDS = 3
@@ -93,7 +94,7 @@ def run_worker(
         roles = create_row_roles(manifest, kit.get_row_count(index))
         create = partial(create_sampler, manifest, index, data_path, may_fork=may_fork, roles=roles)
         shard = _open_shard(manifest, create, data_path, state_directory, event_log)
-        with _close_on_thread(shard):
+        with _close_on_thread(shard), ExitStack() as stack:
             # A shard that does not fit the encoding must fail before the worker joins.
             shard.read_batch(step_index)
             row_count, sampler = kit.get_row_count(index), get_latest_sampler(shard)
@@ -107,11 +108,15 @@ def run_worker(
             has_signed_files = shard_record.accepted_digests.issuperset(signed_digests)
             store = ValidationStore(state_directory, event_log.write_event, has_signed_files)
             initial = create_model() if manifest.initial_digest else None
-            learner = create_worker_learner(manifest, trainer, shard, row_count, store, initial)
+            split = split_shard(manifest, shard, row_count, store) if roles else None
+            learner = create_worker_learner(manifest, trainer, split or shard, row_count, initial)
+            if split:
+                batch_size = manifest.job.training.batch_size
+                scorer = ScoringLearner(learner, trainer, split, batch_size, event_log.write_event)
+                learner = stack.enter_context(closing(scorer))
             if isinstance(shard, GrowingShard):
                 shard.start_scanning(manifest.job.data.rescan_seconds)
-                learner = RejectionReportingLearner(learner, shard)
-            yield learner
+            yield ShardLearner(learner, shard, manifest.job.data)
 
     return run_learner(
         kit,
@@ -165,14 +170,13 @@ def create_worker_learner(
     trainer: Trainer,
     sampler: BatchSource,
     row_count: int,
-    store: ValidationStore | None = None,
     initial_parameters: FloatVector | None = None,
     *,
     has_shard: bool = True,
 ) -> Learner:
     weight, training = manifest.compute_objective_weight(row_count), manifest.job.training
-    if training.validation_fraction and has_shard:
-        sampler = split_shard(manifest, cast(CountedSource, sampler), row_count, store)
+    if training.validation_fraction and has_shard and not isinstance(sampler, Split):
+        sampler = split_shard(manifest, cast(CountedSource, sampler), row_count, None)
     training = resolve_gradient_floor(training, manifest.row_counts, manifest.job.data.weighting)
     return create_learner(
         trainer,

@@ -96,6 +96,7 @@ def _serve_metrics(driver: EndpointDriver) -> AbstractContextManager[None]:
 
     def read_source() -> MetricSource:
         kit, status = components.kit, driver.get_status()
-        return MetricSource(kit.manifest, status, driver.certificate_watcher.expiry_time)
+        reports = components.history_recorder.quality_board.list_reports()
+        return MetricSource(kit.manifest, status, driver.certificate_watcher.expiry_time, reports)
 
     return serve_metrics(address, read_source)

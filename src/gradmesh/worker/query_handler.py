@@ -10,6 +10,7 @@ from msgspec import Struct
 
 from gradmesh.decoding import create_checked_decoder
 from gradmesh.monitoring.history import History
+from gradmesh.monitoring.quality import WorkerReport
 from gradmesh.protocol import WorkerStatus, compute_digest
 from gradmesh.transport.certificates import Identity
 from gradmesh.worker.endpoint_driver import EndpointDriver
@@ -42,6 +43,7 @@ class Answer(Struct, frozen=True):
     history: History | None = None
     signed_amendments: tuple[bytes, ...] = ()
     padding: bytes = b""
+    reports: tuple[WorkerReport, ...] = ()
 
 
 decode_query = create_checked_decoder(msgspec.msgpack.Decoder(Query))
@@ -65,6 +67,7 @@ def answer_query(driver: EndpointDriver, identity: Identity, payload: bytes) -> 
         history=recorder.create_history() if query.attachment == "history" else None,
         signed_amendments=amendments if query.attachment == "amendments" else (),
         padding=query.padding,
+        reports=() if query.attachment else recorder.quality_board.list_reports(),
     )
     return msgspec.msgpack.encode(answer)
 

@@ -37,6 +37,9 @@ def merge_participation(histories: Sequence[History]) -> dict[int, float]:
 
 
 def _merge_interval(samples: list[Sample]) -> Sample:
+    qualities = defaultdict(list)
+    for site, quality in (item for sample in samples for item in sample.site_qualities.items()):
+        qualities[site].append(quality)
     return Sample(
         round=statistics.median_low(sample.round for sample in samples),
         time=statistics.median_low(sample.time for sample in samples),
@@ -45,6 +48,10 @@ def _merge_interval(samples: list[Sample]) -> Sample:
         unreachable_count=statistics.median_low(sample.unreachable_count for sample in samples),
         limited_count=statistics.median_low(sample.limited_count for sample in samples),
         underweighted_count=statistics.median_low(sample.underweighted_count for sample in samples),
+        site_qualities={
+            site: sorted(items, key=lambda item: item.log_loss)[len(items) // 2]
+            for site, items in qualities.items()
+        },
     )
 
 

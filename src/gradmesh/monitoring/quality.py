@@ -1,0 +1,119 @@
+"""The model's quality while the job runs, and the time of each worker's newest row.
+
+Workers gossip one small report each, outside the log and without signatures. No decision of the
+job depends on them. journal/live-quality.md compares the alternatives.
+"""
+
+import math
+from collections import defaultdict
+from collections.abc import Collection, Iterable, Sequence
+from typing import Annotated
+
+from msgspec import Meta, Struct
+from msgspec.structs import replace
+
+from gradmesh.protocol import MemberStatus
+
+# The limits only keep sums finite, because a mean can exceed its range by rounding.
+_Count = Annotated[int, Meta(ge=0, le=2**48)]
+_Value = Annotated[float, Meta(ge=0, le=1000)]
+
+
+class Quality(Struct, frozen=True, array_like=True):
+    """Those of the `Metrics` that `gradmesh status` shows, on validation rows."""
+
+    row_count: Annotated[int, Meta(ge=1, le=2**48)]
+    log_loss: _Value
+    roc_auc: _Value | None
+    recall_at_1_percent: _Value | None
+    calibration_error: _Value
+    predicted_rate: _Value
+    positive_rate: _Value
+
+
+class SiteQuality(Quality, frozen=True, array_like=False):
+    site: str
+    worker_count: int
+
+    def get_quality(self) -> Quality:
+        return Quality(*(getattr(self, name) for name in Quality.__struct_fields__))
+
+
+class WorkerReport(Struct, frozen=True, array_like=True):
+    """A report with a higher `round` replaces this one.
+
+    Attributes:
+        newest_row_time: In seconds since 1970. None without `data.time_column`.
+    """
+
+    index: _Count
+    round: _Count
+    newest_row_time: Annotated[float, Meta(ge=-1e13, le=1e13)] | None = None
+    quality: Quality | None = None
+
+
+class QualityBoard:
+    """The latest report of each member, by index."""
+
+    def __init__(self) -> None:
+        self.reports: dict[int, WorkerReport] = {}
+
+    def list_reports(self) -> tuple[WorkerReport, ...]:
+        return tuple(self.reports.values())
+
+    def merge_reports(
+        self, reports: Iterable[WorkerReport], indexes: Collection[int], own_round: int
+    ) -> None:
+        """Accept those of `indexes`. Rounds end at `own_round`, so no false report persists."""
+        for report in reports:
+            held = self.reports.get(report.index)
+            if report.index in indexes and min(report.round, own_round) > (
+                held.round if held else -1
+            ):
+                is_ahead = report.round > own_round
+                self.reports[report.index] = (
+                    replace(report, round=own_round) if is_ahead else report
+                )
+
+
+def summarize_sites(
+    reports: Iterable[WorkerReport], members: Sequence[MemberStatus]
+) -> list[SiteQuality]:
+    """Combine the reports of the reachable members, in the order of the sites' names."""
+    sites = {member.index: member.site for member in members if member.state != "unreachable"}
+    groups = defaultdict(list)
+    for report in reports:
+        if report.quality and report.index in sites:
+            groups[sites[report.index]].append(report.quality)
+    return [_combine_qualities(site, items) for site, items in sorted(groups.items())]
+
+
+def compute_row_ages(reports: Iterable[WorkerReport], now: float) -> dict[int, float]:
+    """Return the seconds from each worker's newest row to `now`."""
+    return {r.index: now - r.newest_row_time for r in reports if r.newest_row_time is not None}
+
+
+def _combine_qualities(site: str, items: Sequence[Quality]) -> SiteQuality:
+    """Each worker ranks its own rows, so a ranking metric is a mean over all positives."""
+
+    def compute_mean(name: str) -> float:
+        return math.fsum(getattr(item, name) * item.row_count for item in items) / row_count
+
+    def compute_ranking_mean(name: str) -> float | None:
+        ranked = [item for item in items if getattr(item, name) is not None]
+        weights = [item.row_count * item.positive_rate for item in ranked]
+        terms = (getattr(item, name) * w for item, w in zip(ranked, weights, strict=True))
+        return math.fsum(terms) / math.fsum(weights) if any(weights) else None
+
+    row_count = sum(item.row_count for item in items)
+    return SiteQuality(
+        row_count=min(row_count, 2**48),
+        log_loss=compute_mean("log_loss"),
+        roc_auc=compute_ranking_mean("roc_auc"),
+        recall_at_1_percent=compute_ranking_mean("recall_at_1_percent"),
+        calibration_error=compute_mean("calibration_error"),
+        predicted_rate=compute_mean("predicted_rate"),
+        positive_rate=compute_mean("positive_rate"),
+        site=site,
+        worker_count=len(items),
+    )

@@ -1,0 +1,61 @@
+"""Connects a worker's learner to its shard: the time window, rejected files and live quality."""
+
+import dataclasses
+
+from msgspec.structs import replace
+
+from gradmesh.data.config import DataConfig
+from gradmesh.data.growing_shard import GrowingShard, get_latest_sampler
+from gradmesh.data.sampler import ShardSampler
+from gradmesh.monitoring.quality import WorkerReport
+from gradmesh.protocol import Gradient, GradientTask, Learner, WorkerStatus
+from gradmesh.training.learner import LearnerWrapper
+from gradmesh.worker.scoring_learner import ScoringLearner
+
+_MAX_LISTED_FILES = 10
+
+
+class ShardLearner(LearnerWrapper):
+    """Sets `Gradient.rejected_file_count` and `has_expired_rows` in the results of `learner`."""
+
+    def __init__(
+        self, learner: Learner, shard: ShardSampler | GrowingShard, config: DataConfig
+    ) -> None:
+        super().__init__(learner)
+        self._shard = shard
+        self._config = config
+
+    @property
+    def rejected_files(self) -> tuple[str, ...]:
+        shard = self._shard
+        return (
+            shard.rejected_files if isinstance(shard, GrowingShard) else shard.window_rows.problems
+        )
+
+    def compute_gradient(self, task: GradientTask) -> Gradient:
+        shard = self._shard
+        if self._config.time_column:
+            shard.update_config(self._config)
+        gradient = self._learner.compute_gradient(task)
+        steps = range(task.step_index, gradient.next_step_index)
+        has_removed_files = isinstance(shard, GrowingShard) and shard.has_removed_files(steps)
+        return dataclasses.replace(
+            gradient,
+            rejected_file_count=len(self.rejected_files),
+            has_expired_rows=gradient.values is not None and has_removed_files,
+        )
+
+    def create_report(self, index: int, round_number: int) -> WorkerReport | None:
+        """Any thread may call this. Return None if there is nothing to report."""
+        newest_time = get_latest_sampler(self._shard).window_rows.newest_time
+        quality = self._learner.quality if isinstance(self._learner, ScoringLearner) else None
+        if newest_time is None and quality is None:
+            return None
+        return WorkerReport(index, round_number, newest_time, quality)
+
+
+def add_rejected_files(status: WorkerStatus, learner: Learner) -> WorkerStatus:
+    messages = learner.rejected_files if isinstance(learner, ShardLearner) else ()
+    return replace(
+        status, rejected_file_count=len(messages), rejected_files=messages[:_MAX_LISTED_FILES]
+    )
