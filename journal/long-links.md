@@ -12,8 +12,9 @@ times one message and its reply. The floors are 66, 106 and 370 ms for 2, 7 and 
 | A switch interval of 0.1 ms in jobs with large vectors | A thread that holds the GIL | 727 for 2 MB | 94. With 1 ms it was 226 |
 | Encrypt at most 1 MiB in one iteration of the loop | The same thread, and a control message after 40 MB | 536 | 73 |
 | Copy one vector over the next term's new links | 30 workers, 1.6 million parameters, a term of 3 rounds | 1.25 times the fault-free time | 1.12 |
+| Raise a new socket's receive buffer with `SO_RCVLOWAT` | The first 2.5 MB on a connection: without loss, with 2%, and with an MTU of 9,000 | 512, 580 and 517 | 389, 442 and 461 |
 
-The last row is one pair of runs, so it is weak evidence. The transport benchmark supports it: the first 2 MB on a connection take 488 ms, of which about 170 are handshakes, and later ones 78.
+The row of the copy is one pair of runs, so it is weak evidence. The transport benchmark supports it: the first 2 MB on a connection take 488 ms, of which about 170 are handshakes, and later ones 78.
 It costs one more round's traffic between sites in each term.
 
 ## The GIL

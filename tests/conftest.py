@@ -12,6 +12,9 @@ from tests.workspace import Workspace  # noqa: E402
 
 # A shell starts background jobs with SIGINT ignored, and commands under test would inherit that.
 signal.signal(signal.SIGINT, signal.default_int_handler)
+# Tests dial only their own processes, and never this machine's proxy.
+for name in ("https_proxy", "HTTPS_PROXY", "GRADMESH_PROXY", "no_proxy", "NO_PROXY"):
+    os.environ.pop(name, None)
 
 
 def pytest_xdist_auto_num_workers():

@@ -61,6 +61,7 @@ class Network:
         self.site_rates = multiprocessing.RawArray("d", [link.bits_per_second] * site_count)
         self.local_pair: set[int] = set()
         self._link = link
+        os.environ["no_proxy"] = "*"
         self._namespaces: list[int] = []
         self._devices: list[int] = []
         for site in range(site_count):

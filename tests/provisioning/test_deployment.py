@@ -27,10 +27,10 @@ def create_site(workspace, worker_count, outbound_only=()):
     )
 
 
-def start_worker(workspace, index, data=None):
+def start_worker(workspace, index, data=None, options=()):
     data = data or f"shards/{index}.csv"
     arguments = ("--data", data, "--state-directory", f"state/{index}")
-    return workspace.start("worker", f"kits/worker-{index}", *arguments)
+    return workspace.start("worker", f"kits/worker-{index}", *arguments, *options)
 
 
 def wait_for_members(workspace, indexes):

@@ -7,7 +7,7 @@ import typer
 from typer import Argument, Option
 
 from gradmesh.cli import output
-from gradmesh.cli.parameters import JobPath, StatisticsDirectory
+from gradmesh.cli.parameters import IsJson, JobPath, ProxyUrl, StatisticsDirectory
 from gradmesh.cli.streams import install_lossy_streams
 from gradmesh.errors import GradmeshError
 
@@ -18,6 +18,7 @@ app = typer.Typer()
 def run_check_command(
     job_path: Annotated[Path, Argument(metavar="JOB", help="A job file, or a kit.")],
     statistics_directory: StatisticsDirectory = None,
+    proxy_url: ProxyUrl = None,
 ) -> None:
     """Check a job's settings, topology and data, or a kit's certificate and connections."""
     if job_path.is_dir():
@@ -72,11 +73,16 @@ def run_provision_command(
     job_path: JobPath,
     output_directory: Annotated[Path, Option(help="A new or empty directory for the kits.")],
     statistics_directory: StatisticsDirectory = None,
+    is_json: IsJson = False,
 ) -> None:
     """Create the certificate authority, the manifest and one kit for each worker."""
-    from gradmesh.provisioning.provision import provision_job
+    from gradmesh.provisioning.provision import describe_kits, provision_job
 
-    output.print_plan(provision_job(job_path, output_directory, statistics_directory))
+    plan = provision_job(job_path, output_directory, statistics_directory)
+    if is_json:
+        output.print_json(describe_kits(plan, output_directory))
+        return
+    output.print_plan(plan)
     print(
         f"copy each {output_directory / 'worker-INDEX'} to its machine, and keep the rest private"
     )
@@ -102,6 +108,7 @@ def run_worker_command(
     accept_new_data: Annotated[
         bool, Option("--accept-new-data", help="Confirm that --data replaces this worker's shard.")
     ] = False,
+    proxy_url: ProxyUrl = None,
 ) -> None:
     """Run one worker of a provisioned job."""
     import logging

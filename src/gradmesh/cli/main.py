@@ -8,6 +8,7 @@ import typer
 from typer.core import TyperGroup
 
 from gradmesh.cli import checkpoints, deployment, inspection, members, models, training
+from gradmesh.cli.parameters import ProxyUrl
 from gradmesh.cli.streams import enable_utf8
 from gradmesh.errors import GradmeshError, InputError, report_file_errors
 from gradmesh.threads import exit_if_blocked
@@ -55,6 +56,7 @@ def configure_process(
     version: Annotated[
         bool, typer.Option("--version", callback=_print_version, help="Print the version and exit.")
     ] = False,
+    proxy_url: ProxyUrl = None,
 ) -> None:
     """Train one model on private shards, with no central server.
 

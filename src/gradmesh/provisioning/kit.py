@@ -5,6 +5,7 @@ subdirectories, and the authority's private key, which is in none of them.
 """
 
 import logging
+import os
 import stat
 from contextlib import suppress
 from dataclasses import dataclass
@@ -155,9 +156,16 @@ def load_kit(directory: Path) -> Kit:
 
 
 def read_private_key(path: Path) -> bytes:
-    """Return a key that only its owner can access. A copy or an archive may have lost its mode."""
+    """Return a key that only its owner can access. A copy or an archive may have lost its mode.
+
+    A read-only mount, such as a Kubernetes secret, belongs to root and needs a wider mode.
+    """
     content, mode = read_kit_file(path), stat.S_IMODE(path.stat().st_mode)
-    if mode & (stat.S_IRWXG | stat.S_IRWXO):
+    if os.statvfs(path).f_flag & os.ST_RDONLY:
+        if mode & stat.S_IROTH:
+            message = "%s has mode %04o, so every user can read this key; mount it with mode 0440"
+            _logger.warning(message, path, mode)
+    elif mode & (stat.S_IRWXG | stat.S_IRWXO):
         with suppress(OSError):
             path.chmod(mode & PRIVATE_MODE)
         if stat.S_IMODE(path.stat().st_mode) & ~PRIVATE_MODE:

@@ -1,6 +1,7 @@
 """Creates a job's certificate authority, its signed manifest and its kits."""
 
 from concurrent.futures import ThreadPoolExecutor
+from itertools import zip_longest
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -40,6 +41,23 @@ def provision_job(
     plan = check_job(job_path, statistics_directory, needs_addresses=True)
     write_kits(plan.manifest, output_directory, plan.initial_parameters)
     return plan
+
+
+def describe_kits(plan: JobPlan, output_directory: Path) -> dict[str, object]:
+    """Return what a script needs to copy each kit and start its worker."""
+    directory = output_directory.absolute()
+    workers = [
+        {
+            "index": member.index,
+            "site": member.site,
+            "address": member.address or None,
+            "kit": str(get_worker_kit_directory(directory, member.index)),
+            "shard": shard and shard.path,
+            "row_count": shard and shard.row_count,
+        }
+        for member, shard in zip_longest(plan.manifest.members, plan.shards)
+    ]
+    return {"job_id": plan.manifest.job_id, "operator_kit": str(directory), "workers": workers}
 
 
 def write_kits(

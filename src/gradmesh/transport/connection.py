@@ -44,6 +44,10 @@ _TUNING_OPTIONS = (
     (socket.IPPROTO_TCP, _TCP_DELACK_MAX_US, 10_000),
     # By default, a connection stays silent after an outage for up to as long as that lasted.
     (socket.IPPROTO_TCP, _TCP_RTO_MAX_MS, 1000),
+    # A low-water mark raises the receive buffer's limit, which would double once in a round trip.
+    # Unlike SO_RCVBUF, it leaves the kernel's tuning on. The second call restores the mark.
+    (socket.SOL_SOCKET, socket.SO_RCVLOWAT, 2**23),
+    (socket.SOL_SOCKET, socket.SO_RCVLOWAT, 1),
 )
 
 

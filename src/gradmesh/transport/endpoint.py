@@ -21,7 +21,13 @@ from gradmesh.errors import GradmeshError, InputError
 from gradmesh.transport.certificates import Credentials, Identity, create_ssl_context, get_identity
 from gradmesh.transport.connection import DEFAULT_USER_TIMEOUT_SECONDS, Connection
 from gradmesh.transport.control import MAX_CONTROL_FRAME_BYTES
-from gradmesh.transport.errors import LinkError, RefusedError, UnexpectedPeerError, describe_failure
+from gradmesh.transport.errors import (
+    LinkError,
+    ProxyError,
+    RefusedError,
+    UnexpectedPeerError,
+    describe_failure,
+)
 from gradmesh.transport.framing import FrameTooLargeError
 from gradmesh.transport.handshake import Address, Handshake, Hello, connect_socket
 from gradmesh.transport.pool import ConnectionPool
@@ -245,7 +251,7 @@ class Endpoint:
         except LinkError as error:
             if isinstance(error, UnexpectedPeerError) and error.index is not None and address:
                 self._handler.handle_unexpected_worker(error.index, address)
-            is_refusal = isinstance(error, RefusedError)
+            is_refusal = isinstance(error, RefusedError | ProxyError)
             delay = limits.redial_after_refusal_seconds if is_refusal else limits.redial_seconds
             self._redial_times[peer] = time.monotonic() + (0 if is_established else delay)
             reason = str(error) if address is None else describe_failure(peer, address, error)

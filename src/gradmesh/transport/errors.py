@@ -11,6 +11,10 @@ class LinkTimeoutError(LinkError):
     """The peer has neither answered nor refused the connection within the timeout."""
 
 
+class ProxyError(LinkTimeoutError):
+    """The proxy has opened no tunnel. As after a timeout, the peer may be running."""
+
+
 class TlsError(LinkError):
     """`certificate_pem` is that of a listener, if the local handshake failed after its arrival."""
 

@@ -12,6 +12,7 @@ from contextlib import suppress
 import msgspec
 
 from gradmesh.decoding import create_checked_decoder
+from gradmesh.errors import InputError
 from gradmesh.transport.certificates import (
     SAME_JOB_REMEDY,
     Credentials,
@@ -23,10 +24,12 @@ from gradmesh.transport.connection import Connection
 from gradmesh.transport.errors import (
     LinkError,
     LinkTimeoutError,
+    ProxyError,
     RefusedError,
     TlsError,
     UnexpectedPeerError,
 )
+from gradmesh.transport.proxy import TunnelRequest, find_proxy
 from gradmesh.transport.resolver import resolve_host
 
 Address = tuple[str, int]
@@ -94,12 +97,33 @@ def check_hello(local: Hello, remote: Hello, *, is_control: bool = False) -> Non
 
 
 async def connect_socket(connection: Connection, address: Address, timeout: float) -> None:
+    """Connect directly, or through the proxy that the environment names for this host."""
+    try:
+        proxy = find_proxy(address[0])
+        request = proxy and TunnelRequest(proxy, address)
+    except (InputError, UnicodeError) as error:
+        raise ProxyError(f"Cannot use the proxy: {error}.") from None
+    if not (proxy and request):
+        return await _connect_host(connection, address, timeout)
+    error_type: type[LinkError] | None = ProxyError
+    try:
+        await _connect_host(request, proxy.address, timeout)
+        error_type = None
+        await request.transfer_socket(connection, timeout)
+    except LinkError as error:
+        raise (error_type or type(error))(
+            f"The proxy {proxy.address[0]}:{proxy.address[1]} failed. {error} To dial "
+            f"{address[0]} directly, add it to no_proxy."
+        ) from None
+
+
+async def _connect_host(protocol: asyncio.Protocol, address: Address, timeout: float) -> None:
     """The lookup has `timeout` seconds, and the host's IP addresses share another `timeout`."""
     host, port = address
 
     async def connect_ip_address(ip_address: str) -> None:
         async with asyncio.timeout(timeout / len(ip_addresses)):
-            await asyncio.get_running_loop().create_connection(lambda: connection, ip_address, port)
+            await asyncio.get_running_loop().create_connection(lambda: protocol, ip_address, port)
 
     try:
         ip_addresses = await resolve_host(host, timeout)
