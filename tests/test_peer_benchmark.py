@@ -80,6 +80,7 @@ def test_task_has_private_keys_and_busy_keys():
     ("system", "overrides"),
     [
         ("gloo", {"hop_count": 1, "has_overlap": "true"}),
+        ("gloo", {"lookahead_count": 2}),
         ("diloco", {"hop_count": 2, "table_rate": 0.05, "outer_table_rate": 1.5}),
         ("ddp", {"batch_count": 2}),
         ("gradmesh-loop", {}),

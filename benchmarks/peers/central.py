@@ -3,7 +3,8 @@
 Overlap and DiLoCo are simulated in lockstep, without the rounding of a 16-bit exchange.
 """
 
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterator
+from functools import partial
 from itertools import islice
 
 import torch
@@ -15,7 +16,8 @@ from benchmarks.peers.shards import split_blocks
 from benchmarks.peers.task import Distribution, Rows
 from benchmarks.peers.workloads import Settings, Workload
 
-GradientFunction = Callable[[Learner, Iterable[int]], Update]
+ComputeFunction = Callable[[list[Rows]], Update]
+GradientFunction = Callable[[ComputeFunction, range, int], Update]
 
 
 def train_centrally(
@@ -38,10 +40,11 @@ def train_centrally(
             return MeshLearner(model, settings, task.worker_count)
         return Learner(model, settings)
 
-    def compute_gradient(learner: Learner, workers: Iterable[int]) -> Update:
-        batches = [rows for i in workers for rows in islice(shards[i], settings.batch_count)]
+    def compute_gradient(compute: ComputeFunction, workers: range, batch_count: int) -> Update:
         with torch.autocast("cpu", enabled=has_autocast, cache_enabled=False):
-            return learner.compute_gradient(batches)
+            return _average_updates(
+                [compute(list(islice(shards[i], batch_count))) for i in workers]
+            )
 
     if settings.local_step_count == 1:
         learner = create_learner()
@@ -61,10 +64,25 @@ def _cycle_batches(distribution: Distribution, worker_index: int) -> Iterator[Ro
 def _train_synchronously(
     learner: Learner, workers: range, compute_gradient: GradientFunction
 ) -> None:
-    pending = [compute_gradient(learner, workers)] if learner.settings.has_overlap else []
-    for round_index in range(learner.settings.round_count):
-        pending.append(compute_gradient(learner, workers))
+    settings, lookahead = learner.settings, None
+    compute_next = partial(
+        compute_gradient, learner.compute_gradient, workers, settings.batch_count
+    )
+    pending = [compute_next()] if settings.has_overlap else []
+    for round_index in range(settings.round_count):
+        gradient = compute_next()
+        pending.append(learner.add_lookahead(gradient, lookahead) if lookahead else gradient)
+        if settings.lookahead_count and round_index + 1 < settings.round_count:
+            lookahead = compute_gradient(
+                learner.compute_lookahead, workers, settings.lookahead_count
+            )
         learner.apply_gradient(pending.pop(0), round_index)
+
+
+def _average_updates(updates: list[Update]) -> Update:
+    indexes, rows, dense = zip(*updates, strict=True)
+    indexes, rows = sum_rows(indexes, rows)
+    return Update(indexes, rows / len(updates), sum(dense) / len(updates))
 
 
 def _train_with_local_steps(
@@ -76,11 +94,10 @@ def _train_with_local_steps(
         for workers, learner in sites.items():
             used_indexes = []
             for offset in range(settings.local_step_count):
-                gradient = compute_gradient(learner, workers)
+                gradient = compute_gradient(learner.compute_gradient, workers, settings.batch_count)
                 learner.apply_gradient(gradient, round_index * settings.local_step_count + offset)
                 used_indexes.append(gradient.indexes)
             differences.append(outer_optimizers[workers].compute_difference(used_indexes))
-        indexes, rows, dense = zip(*differences, strict=True)
-        indexes, rows = sum_rows(indexes, rows)
+        mean = _average_updates(differences)
         for optimizer in outer_optimizers.values():
-            optimizer.apply_difference(Update(indexes, rows / len(sites), sum(dense) / len(sites)))
+            optimizer.apply_difference(mean)

@@ -113,10 +113,26 @@ class Learner:
             for batch in batches:
                 compute_loss(self.model, batch).backward()
                 collect_rows()
-        dense = parameters_to_vector(parameter.grad for parameter in self.dense_parameters)
+        parts = [item.grad for item in self.dense_parameters if item.requires_grad]
+        dense = parameters_to_vector(parts or [torch.empty(0)])
         self.model.zero_grad()
         unique_indexes, total = sum_rows(indexes, rows)
         return Update(unique_indexes, total.div_(pass_count), dense.div_(pass_count))
+
+    def compute_lookahead(self, batches: Sequence[Rows]) -> Update:
+        """Return the table's gradient alone."""
+        for parameter in self.dense_parameters:
+            parameter.requires_grad_(False)
+        gradient = self.compute_gradient(batches)
+        for parameter in self.dense_parameters:
+            parameter.requires_grad_(True)
+        return gradient
+
+    def add_lookahead(self, gradient: Update, lookahead: Update) -> Update:
+        settings = self.settings
+        weight = settings.batch_count / (settings.batch_count + settings.lookahead_count)
+        rows = weight * gradient.rows, (1 - weight) * lookahead.rows
+        return Update(*sum_rows([gradient.indexes, lookahead.indexes], rows), gradient.dense)
 
     def apply_gradient(self, gradient: Update, step_index: int) -> None:
         self.table.grad = torch.sparse_coo_tensor(

@@ -20,6 +20,7 @@ class MeshLearner(Learner):
             "rounds": settings.round_count,
             "batch_size": BATCH_SIZE,
             "local_steps": settings.batch_count,
+            "lookahead_steps": settings.lookahead_count or 0,
         }
         config = resolve_training_defaults(TrainingConfig(**keys), keys, settings.has_overlap)
         config = resolve_gradient_floor(config, [1] * worker_count, "workers")

@@ -14,13 +14,15 @@ BATCH_SIZE = 4096
 
 
 class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """The system `gradmesh` uses only the first six.
+    """The system `gradmesh` uses only the first seven.
 
     Attributes:
         batch_count: The batches of BATCH_SIZE rows in a worker's gradient.
         minibatch_size: The rows of one backward pass of `gradmesh`.
         sampling_variance: As in gradmesh's [training] table. None is that default for `gradmesh`,
             and 0 for a peer, which otherwise uses gradmesh's code for it.
+        lookahead_count: The batches that the table's gradient adds at the previous model, during
+            the exchange. None is the default for `gradmesh`, and 0 for a peer.
         attack_factor: 5% of the workers multiply their gradient by this.
         muon_rate: If positive, Muon replaces Adam for the MLP's matrices.
         table_decay_fraction: If positive, Adagrad has no warm-up, and this `decay_fraction`.
@@ -38,6 +40,7 @@ class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     minibatch_size: int = 1024
     has_overlap: bool = False
     sampling_variance: float | None = None
+    lookahead_count: int | None = None
     attack_factor: float = 1.0
     dense_rate: float = 0.003
     muon_rate: float = 0.0

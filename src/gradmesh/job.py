@@ -173,6 +173,9 @@ def _list_contradictions(job: Job, document: dict[str, Any]) -> dict[str, bool]:
             job.training.rounds > _MAX_ROUNDS
         ),
     }
+    rules["training.lookahead_steps has no effect with tracking.overlap; remove one of them"] = (
+        bool(job.training.lookahead_steps and job.tracking.overlap)
+    )
     is_logistic = job.model.kind == "logistic" and job.model.factory is None
     for key in ("hidden_sizes", "embedding_size"):
         message = f'model.{key} has no effect; remove it, or set model.kind = "mlp"'

@@ -41,7 +41,7 @@ def create_push(index, parent, scale=1.0, context=CONTEXT):
         compute_gradient=lambda _: Gradient(values, float(SIZE), 1),
         get_parameters=lambda: np.ones(SIZE),
     )
-    contribution = compute_contribution(learner, GradientTask(0, 1, 0), index, context)
+    contribution, _ = compute_contribution(learner, GradientTask(0, 1, 0), index, context)
     vote = Vote(TERM, context.head, parent, contribution.total)
     return Push(context.head, (sign_vote(index, vote),), contribution.vector)
 

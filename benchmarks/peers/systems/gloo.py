@@ -31,6 +31,8 @@ def train_model(worker: Worker) -> nn.Module:
         _train_with_local_steps(learner, exchange, site_exchange)
     elif trial.settings.has_overlap:
         _train_with_overlap(learner, exchange)
+    elif trial.settings.lookahead_count:
+        _train_with_lookahead(learner, exchange)
     else:
         for round_index in range(trial.settings.round_count):
             gradient = exchange.compute_mean(learner.compute_step_gradient(round_index))
@@ -47,6 +49,19 @@ def _train_with_overlap(learner: ShardLearner, exchange: Exchange) -> None:
             future = executor.submit(exchange.compute_mean, gradient)
             if round_index + 1 < round_count:
                 gradient = learner.compute_step_gradient(round_index + 1)
+            learner.apply_gradient(future.result(), round_index)
+
+
+def _train_with_lookahead(learner: ShardLearner, exchange: Exchange) -> None:
+    round_count, lookahead = learner.settings.round_count, None
+    with ThreadPoolExecutor(1) as executor:
+        for round_index in range(round_count):
+            gradient = learner.compute_step_gradient(round_index)
+            if lookahead:
+                gradient = learner.add_lookahead(gradient, lookahead)
+            future = executor.submit(exchange.compute_mean, gradient)
+            if round_index + 1 < round_count:
+                lookahead = learner.compute_step_lookahead(round_index)
             learner.apply_gradient(future.result(), round_index)
 
 

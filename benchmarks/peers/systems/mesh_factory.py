@@ -51,6 +51,8 @@ def prepare_trial(trial: Trial, directories: Directories) -> None:
     tables = {"data": _DATA_TABLE, "model": {"factory": _FACTORY}, "training": training}
     if trial.settings.sampling_variance is not None:
         training["sampling_variance"] = trial.settings.sampling_variance
+    if (count := trial.settings.lookahead_count) is not None:
+        training["lookahead_steps"] = count * BATCH_SIZE // minibatch_size
     if trial.settings.has_overlap:
         tables["tracking"] = {"overlap": True}
     mesh_job.provision_job(trial, directories, tables, paths[0].parent)

@@ -8,6 +8,7 @@ import torch.distributed as dist
 
 from benchmarks.peers.learner import Learner, Update
 from benchmarks.peers.shards import ShardBatches
+from benchmarks.peers.task import Rows
 from benchmarks.peers.trial import Worker
 
 _M_TRIM_THRESHOLD, _M_MMAP_MAX, _M_ARENA_MAX = -1, -4, -8
@@ -19,8 +20,15 @@ class ShardLearner(Learner):
         self.batches = ShardBatches(worker.shard_path)
 
     def compute_step_gradient(self, step_index: int) -> Update:
-        count = self.settings.batch_count
-        return self.compute_gradient([self.batches[step_index * count + i] for i in range(count)])
+        return self.compute_gradient(self._read_batches(step_index, 0, self.settings.batch_count))
+
+    def compute_step_lookahead(self, step_index: int) -> Update:
+        counts = self.settings.batch_count, self.settings.lookahead_count
+        return self.compute_lookahead(self._read_batches(step_index, *counts))
+
+    def _read_batches(self, step_index: int, offset: int, count: int) -> list[Rows]:
+        stride = self.settings.batch_count + (self.settings.lookahead_count or 0)
+        return [self.batches[step_index * stride + offset + index] for index in range(count)]
 
 
 def run_service(worker: Worker) -> None:

@@ -23,6 +23,8 @@ class TrainingConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
         rounds: The number of optimizer steps.
         batch_size: The rows in one minibatch.
         local_steps: The minibatches in the gradient of one round. None selects 2.
+        lookahead_steps: The most minibatches that a worker adds to the gradients of sparse tables,
+            at the previous model, while it waits for a round.
         optimizer: The update rule.
         learning_rate: The peak rate. None selects a default for `optimizer`.
         schedule: The decay of the learning rate. "constant" also disables the warm-up.
@@ -50,6 +52,7 @@ class TrainingConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
     rounds: PositiveInt = 2000
     batch_size: PositiveInt = 512
     local_steps: PositiveInt | None = None
+    lookahead_steps: Annotated[int, Meta(ge=0)] = 0
     optimizer: OptimizerName = "soap"
     learning_rate: _PositiveFloat | None = None
     schedule: ScheduleName = "linear"

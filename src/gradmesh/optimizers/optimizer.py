@@ -242,7 +242,8 @@ class Optimizer:
         rate *= math.sqrt(min(config.rounds, 1 / forgetting_rate))
         decay = compute_decay_factor(config, position)
         rate *= min(1.0, decay / _ROW_DECAY_FRACTION) * (2 * decay if scales.is_offset_table else 1)
-        floor = max(_ROW_FLOOR_FRACTION * scales.floor, config.epsilon)
+        fraction = _ROW_FLOOR_FRACTION / (1 + config.lookahead_steps / config.min_local_steps)
+        floor = max(fraction * scales.floor, config.epsilon)
         weight = self._averager.step_weight if self._averager else 0.0
         l2 = self._sparse_l2[name]
         return RowSettings(self._step_count, rate, forgetting_rate, floor * floor, l2, weight)

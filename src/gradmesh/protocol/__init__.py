@@ -66,6 +66,7 @@ from gradmesh.protocol.wire.learning import (
     GradientTask,
     Learner,
     LearnerState,
+    Lookahead,
     ReferenceModel,
     Step,
 )
@@ -159,6 +160,7 @@ __all__ = [
     "Location",
     "Log",
     "LogCondition",
+    "Lookahead",
     "Member",
     "MemberStatus",
     "Membership",

@@ -26,7 +26,7 @@ from gradmesh.data.statistics import (
 from gradmesh.errors import InputError, prefix_errors
 from gradmesh.job import Job, check_key_effects, load_job, parse_job
 from gradmesh.layout import ParameterLayout
-from gradmesh.protocol import Member, Roster, Site, compute_digest
+from gradmesh.protocol import MEMBERS_PER_ATTACKER, Member, Roster, Site, compute_digest
 from gradmesh.provisioning.factory_path import allow_factory_import
 from gradmesh.provisioning.manifest import Manifest
 from gradmesh.provisioning.profiles import add_profiles
@@ -41,6 +41,7 @@ from gradmesh.provisioning.topology import (
 from gradmesh.provisioning.tree_layout import TreeLayout, analyze_layout
 from gradmesh.training.defaults import (
     resolve_local_steps,
+    resolve_lookahead_steps,
     resolve_validation_fraction,
 )
 from gradmesh.training.factory import EXTERNAL_MODEL_MESSAGE, create_example_batch, create_trainer
@@ -126,6 +127,10 @@ def check_job(
     training = resolve_local_steps(
         job.training, given_keys, encoding.positive_rate, row_counts, job.data.weighting
     )
+    # Rounds within a site leave little idle time, and a job that waits for all is reproducible.
+    has_idle_time = len(sites) > 1 and len(members) >= MEMBERS_PER_ATTACKER
+    if layout.sparse_names and has_idle_time and not job.tracking.overlap:
+        training = resolve_lookahead_steps(training, given_keys, row_counts)
     training = resolve_validation_fraction(
         training, given_keys, encoding.positive_rate, sum(row_counts)
     )

@@ -20,6 +20,7 @@ _RARE_LABEL_ROWS_PER_ROUND = 16
 _RARE_LABEL_ROWS_PER_JOB = 16_000
 _MAX_EPOCH_COUNT = 4
 _MAX_LOCAL_STEPS = 64
+_MAX_LOOKAHEAD_RATIO = 3
 # The floor is the second moment that this many rows give within its horizon, if each has the
 # largest standardized input, as a rare flag does.
 _FLOOR_ROW_COUNT = 25
@@ -82,6 +83,18 @@ def resolve_local_steps(
         _MAX_LOCAL_STEPS,
     )
     return replace(config, local_steps=max(config.min_local_steps, math.ceil(local_steps)))
+
+
+def resolve_lookahead_steps(
+    config: TrainingConfig, given_keys: Collection[str], row_counts: Sequence[int]
+) -> TrainingConfig:
+    """Let the lookahead read only rows that every shard has to spare, since tables overfit."""
+    if "lookahead_steps" in given_keys or config.optimizer != "soap":
+        return config
+    step_count = min(filter(None, row_counts)) // (config.rounds * config.batch_size)
+    local_steps = config.min_local_steps
+    spare_count = min(step_count - local_steps, _MAX_LOOKAHEAD_RATIO * local_steps)
+    return replace(config, lookahead_steps=max(0, spare_count))
 
 
 def resolve_validation_fraction(

@@ -17,15 +17,16 @@ from gradmesh.protocol import (
     Learner,
     LearnerState,
     ReferenceModel,
-    Step,
     Validation,
 )
 from gradmesh.training.built_in import BuiltInTrainer
 from gradmesh.training.config import TrainingConfig
 from gradmesh.training.layout import ParameterLayout
+from gradmesh.training.lookahead import LookaheadLearner
 from gradmesh.training.time_limit import TimeLimit
 from gradmesh.training.trainer import Trainer
 from gradmesh.training.trainer_checks import compute_checked_gradient
+from gradmesh.training.wrapper import LearnerWrapper
 
 # For a trainer without `table_names`.
 MIN_TABLE_ROW_COUNT = 10_000
@@ -84,7 +85,10 @@ def create_learner(
     if initial_parameters is not None:
         learner.load_state(LearnerState(initial_parameters))
     validator = _Validator(trainer, split, training_config.batch_size) if split else None
-    return _ShardLearner(learner, source, validator)
+    learner = _ShardLearner(learner, source, validator)
+    return (
+        LookaheadLearner(learner, training_config) if training_config.lookahead_steps else learner
+    )
 
 
 class _RelabelingSource:
@@ -132,25 +136,6 @@ class _Validator:
         else:
             losses = [trainer.compute_gradient(model, batch)[0] for batch in batches]
         return float(np.average(losses, weights=[len(batch.labels) for batch in batches]))
-
-
-class LearnerWrapper:
-    """Forwards every call of a `Learner` but `compute_gradient`."""
-
-    def __init__(self, learner: Learner) -> None:
-        self._learner = learner
-
-    def apply_step(self, step: Step) -> None:
-        self._learner.apply_step(step)
-
-    def get_parameters(self) -> FloatVector:
-        return self._learner.get_parameters()
-
-    def save_state(self) -> LearnerState:
-        return self._learner.save_state()
-
-    def load_state(self, state: LearnerState) -> None:
-        self._learner.load_state(state)
 
 
 class _ShardLearner(LearnerWrapper):

@@ -9,7 +9,7 @@ from gradmesh.data.growing_shard import GrowingShard, get_latest_sampler
 from gradmesh.data.sampler import ShardSampler
 from gradmesh.monitoring.quality import WorkerReport
 from gradmesh.protocol import Gradient, GradientTask, Learner, WorkerStatus
-from gradmesh.training.learner import LearnerWrapper
+from gradmesh.training.wrapper import LearnerWrapper
 from gradmesh.worker.scoring_learner import ScoringLearner
 
 _MAX_LISTED_FILES = 10

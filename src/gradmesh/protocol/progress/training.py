@@ -84,5 +84,9 @@ class Training:
             self._typical_delay_seconds,
             now - self._head_at,
         )
-        if action := self._contributor.start_gradient(context, pace, now):
+        contributor = self._contributor
+        if (
+            action := contributor.start_gradient(context, pace, now)
+            or contributor.start_lookahead()
+        ):
             self._emit(action)

@@ -19,7 +19,7 @@ from gradmesh.protocol.reduce.context import RoundContext
 from gradmesh.protocol.reduce.gradients import compute_contribution
 from gradmesh.protocol.reduce.validity import is_usable_total
 from gradmesh.protocol.wire.actions import Compute
-from gradmesh.protocol.wire.learning import GradientTask, Learner, ReferenceModel
+from gradmesh.protocol.wire.learning import GradientTask, Learner, Lookahead, ReferenceModel
 from gradmesh.protocol.wire.pushes import Contribution, Total
 from gradmesh.protocol.wire.settings import ProtocolSettings
 
@@ -69,6 +69,7 @@ class Contributor:
         self._task_model_number = 0
         self._retry_at = math.inf
         self._is_slow = False
+        self._lookahead: Lookahead | None = None
         self.started_at, self.finished_at = math.inf, -math.inf
         self.expected_seconds: float | None = None
 
@@ -101,7 +102,7 @@ class Contributor:
 
     def start_gradient(
         self, context: RoundContext, pace: Pace, now: float
-    ) -> Compute[Contribution] | None:
+    ) -> Compute[tuple[Contribution, Lookahead | None]] | None:
         """Call it only while the learner is idle, and has the model of `context`."""
         if not context.needs_totals or self._index not in context.roster.members:
             return None
@@ -138,6 +139,15 @@ class Contributor:
         run = partial(compute_contribution, self._learner, task, self._index, context)
         return Compute("learner", run, partial(self._finish_gradient, task, pace), step_count)
 
+    def start_lookahead(self) -> Compute[bool] | None:
+        """Call it only while the learner is idle. A later call waits for this one in the queue."""
+        lookahead, self._lookahead = self._lookahead, None
+
+        def finish_part(has_more: bool, _: float) -> None:
+            self._lookahead = lookahead if has_more else None
+
+        return Compute("learner", lookahead.compute_part, finish_part, 1) if lookahead else None
+
     def _find_unapplied_total(self, context: RoundContext) -> Total | None:
         """Return the round's total, unless an earlier entry has that one."""
         contribution, plan = self.select_contribution(context), context.plan
@@ -161,12 +171,16 @@ class Contributor:
         return local_steps if round(step_count) >= local_steps else max(1, int(step_count))
 
     def _finish_gradient(
-        self, task: GradientTask, pace: Pace, result: Contribution, now: float
+        self,
+        task: GradientTask,
+        pace: Pace,
+        output: tuple[Contribution, Lookahead | None],
+        now: float,
     ) -> None:
+        result, self._lookahead = output
         if not task.needs_validation:
-            step_count = min(
-                task.step_count, result.total.next_step_index - result.total.step_index
-            )
+            start = task.step_index + (self._lookahead.used_count if self._lookahead else 0)
+            step_count = min(task.step_count, result.total.next_step_index - start)
             self._step_durations.append((now - self.started_at) / max(1, step_count))
         self.started_at = self._retry_at = math.inf
         self.finished_at = now

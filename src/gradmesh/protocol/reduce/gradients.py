@@ -20,7 +20,7 @@ from gradmesh.protocol.reduce.calibration import create_calibration, needs_calib
 from gradmesh.protocol.reduce.context import RoundContext
 from gradmesh.protocol.reduce.summaries import compute_vector_digest
 from gradmesh.protocol.wire.layout import TableRows
-from gradmesh.protocol.wire.learning import Gradient, GradientTask, Learner
+from gradmesh.protocol.wire.learning import Gradient, GradientTask, Learner, Lookahead
 from gradmesh.protocol.wire.pushes import Contribution, Total
 from gradmesh.protocol.wire.vectors import Calibration
 
@@ -30,7 +30,7 @@ _MAX_ATTEMPTS = 20
 
 def compute_contribution(
     learner: Learner, task: GradientTask, index: int, context: RoundContext
-) -> Contribution:
+) -> tuple[Contribution, Lookahead | None]:
     limit, layout = context.settings.max_gradient_value, context.layout
     calibration = (
         _compute_calibration(learner, task, context) if needs_calibration(context) else None
@@ -63,7 +63,7 @@ def compute_contribution(
         parts = gradient.values, *(rows.values for rows in gradient.tables)
         length = total.effective_weight * math.sqrt(sum(map(sum_squares, parts)))
         total = msgspec.structs.replace(total, length=length, digest=compute_vector_digest(vector))
-    return Contribution(total, vector)
+    return Contribution(total, vector), gradient.lookahead
 
 
 def _compute_calibration(

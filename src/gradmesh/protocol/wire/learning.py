@@ -7,7 +7,7 @@ Every worker has one `Learner`, and applies the same steps to it. All calls come
 import math
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
-from typing import Protocol
+from typing import NamedTuple, Protocol
 
 from gradmesh.arrays import Buffer, FloatVector
 from gradmesh.protocol.wire.entries import Hyperparameters, Validation
@@ -33,6 +33,7 @@ class GradientTask:
         needs_validation: Whether to evaluate the model, and `reference`, on the validation rows.
         has_zero_labels: Whether every row counts as having the label 0.
         is_ahead: Whether one more step will precede the one that has the gradient.
+        is_lookahead: Whether only `Gradient.tables` is used. The latest other task had this model.
         max_seconds: After this time, the learner may end the gradient with fewer minibatches.
     """
 
@@ -43,7 +44,20 @@ class GradientTask:
     reference: ReferenceModel | None = None
     has_zero_labels: bool = False
     is_ahead: bool = False
+    is_lookahead: bool = False
     max_seconds: float = math.inf
+
+
+class Lookahead(NamedTuple):
+    """Work for the next gradient, which a learner can do while the round is open.
+
+    Attributes:
+        used_count: The minibatches of this gradient that earlier work of this kind has covered.
+        compute_part: Does a short part of it, and returns whether any is left.
+    """
+
+    used_count: int
+    compute_part: Callable[[], bool]
 
 
 @dataclass(frozen=True, slots=True)
@@ -76,6 +90,7 @@ class Gradient:
     has_expired_rows: bool = False
     buffer_slices: Sequence[slice] = ()
     tables: Sequence[TableRows] = ()
+    lookahead: Lookahead | None = None
 
 
 @dataclass(frozen=True, slots=True)

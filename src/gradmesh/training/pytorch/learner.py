@@ -1,6 +1,7 @@
 """The `Learner` of a `TorchTrainer`."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, nullcontext
 from dataclasses import replace
 from functools import partial
 from typing import Any
@@ -107,7 +108,8 @@ class ModuleLearner:
     def compute_gradient(self, task: GradientTask) -> Gradient:
         replica = self._replica
         replica.start_body(settings := replica.schedule.get_settings(task.position))
-        loss = self._run_passes(self._time_limit.read_batches(task), task.step_index)
+        with self._freeze_dense_parameters() if task.is_lookahead else nullcontext():
+            loss = self._run_passes(self._time_limit.read_batches(task), task)
         end_index = self._time_limit.finish_task()
         penalty = replica.gradient_sum.add_penalty(
             self._l2, includes_tables=not isinstance(replica, BuiltInReplica)
@@ -127,16 +129,39 @@ class ModuleLearner:
             self.compute_gradient(GradientTask(step.step_index, step_count, step.position))
         self._replica.apply_step(step)
 
-    def _run_passes(self, batches: list[Batch], step_index: int) -> float:
+    @contextmanager
+    def _freeze_dense_parameters(self) -> Iterator[None]:
+        """That saves a third of the passes' time. A backward pass needs one trained parameter."""
+        flat_module = self._replica.flat_module
+        specs, sparse_names = flat_module.layout.tensors, flat_module.layout.sparse_names
+        trained = {specs[i].name: p for i, p in flat_module.parameters.items() if p.requires_grad}
+        dense = [parameter for name, parameter in trained.items() if name not in sparse_names]
+        frozen = dense if len(dense) < len(trained) else []
+        for parameter in frozen:
+            parameter.requires_grad_(False)
+        try:
+            yield
+        finally:
+            for parameter in frozen:
+                parameter.requires_grad_(True)
+
+    def _run_passes(self, batches: list[Batch], task: GradientTask) -> float:
         """Add the gradients of `batches` to the replica's sum, and return their mean loss."""
         flat_module, gradient_sum = self._replica.flat_module, self._replica.gradient_sum
-        parameters, seed = set(flat_module.parameters.values()), (self._config.seed, step_index)
+        parameters, seed = (
+            set(flat_module.parameters.values()),
+            (self._config.seed, task.step_index),
+        )
         add_gradients = partial(gradient_sum.add_gradients, parameters, may_keep=True)
         if self._sampled_backward and batches:
             flat_module.seed_generators(*seed)
             if (
                 loss := self._sampled_backward.run_passes(
-                    batches, seed, add_gradients, self._time_limit.iterate_batches
+                    batches,
+                    seed,
+                    add_gradients,
+                    self._time_limit.iterate_batches,
+                    task.is_lookahead,
                 )
             ) is not None:
                 return loss

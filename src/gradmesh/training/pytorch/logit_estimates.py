@@ -7,16 +7,18 @@ layer. journal/row-sampling.md compares the alternatives.
 
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack, contextmanager
-from typing import Any
+from typing import Any, NamedTuple, cast
 
+import numpy as np
 import torch
+from numpy.typing import NDArray
 from torch import Tensor, nn
 
 from gradmesh.data.batch import Batch
 from gradmesh.training.pytorch.flat_module import find_embeddings
 from gradmesh.training.pytorch.output_check import suspend_compiler
 
-PILOT_ROW_COUNT = 1024
+_PILOT_ROW_COUNT = 1024
 _FEATURE_COUNT = 256
 # Relative to each feature's sum of squares.
 _RIDGE = 0.01
@@ -26,6 +28,15 @@ class _PassInterrupted(BaseException):
     """Not an `Exception`, which the module might catch."""
 
 
+class _Regression(NamedTuple):
+    """`variance` is the mean squared error of leave-one-out validation."""
+
+    layer: nn.Module
+    weights: Tensor
+    bias: Tensor
+    variance: Tensor
+
+
 class LogitEstimator:
     """`compute_logits` calls `module`. Without a suitable layer, every logit is exact."""
 
@@ -33,22 +44,29 @@ class LogitEstimator:
         self._compute_logits = compute_logits
         self._embeddings = find_embeddings(module)
         self._layers = [item for item in module.modules() if isinstance(item, nn.Linear)]
+        self._regression: _Regression | None = None
 
     @torch.no_grad()
     def estimate_logits(
-        self, pilot: Sequence[Batch], others: Sequence[Batch]
+        self, rows: Batch, pass_size: int, has_same_model: bool
     ) -> tuple[Tensor, Tensor]:
-        """Return the logits of all rows in order, and the variance of the error of each."""
+        """Return each row's logit, and the variance of its error.
+
+        Args:
+            has_same_model: Whether the previous call's regression is still valid.
+        """
+        row_count = len(rows.labels)
+        self._regression = self._regression if has_same_model else None
+        start = 0 if self._regression else min(_PILOT_ROW_COUNT, row_count)
         with suspend_compiler():
-            layers, features, outputs = zip(*map(self._run_whole_pass, pilot), strict=True)
-            logits, layer = torch.cat(outputs), layers[0]
-            if layer is None or not others or len(set(layers)) > 1:
-                logits = torch.cat([logits, *map(self._compute_logits, others)]).float()
-                return logits, torch.zeros_like(logits)
-            weights, bias, variance = _fit_ridge(torch.cat(features), logits)
-            estimates = torch.cat([self._estimate_batch(b, layer, weights, bias) for b in others])
-        variances = torch.cat([torch.zeros_like(logits), variance.expand_as(estimates)])
-        return torch.cat([logits, estimates]), variances
+            pilot = [self._run_whole_pass(b) for b in _split_rows(rows, 0, start, pass_size)]
+            if pilot and start < row_count:
+                self._regression = _fit_regression(*zip(*pilot, strict=True))
+            others = map(self._estimate_batch, _split_rows(rows, start, row_count, pass_size))
+            logits = torch.cat([*(item[-1] for item in pilot), *others])
+        variances = torch.zeros_like(logits)
+        variances[start:] = self._regression.variance if self._regression else 0
+        return logits, variances
 
     def _run_whole_pass(self, batch: Batch) -> tuple[nn.Module | None, Tensor | None, Tensor]:
         """Return the layer that supplies the features, those features, and the logits."""
@@ -64,18 +82,25 @@ class LogitEstimator:
             logits = self._compute_logits(batch).float()
         return (*selected[0], logits) if selected else (None, None, logits)
 
-    def _estimate_batch(
-        self, batch: Batch, layer: nn.Module, weights: Tensor, bias: Tensor
-    ) -> Tensor:
+    def _estimate_batch(self, batch: Batch) -> Tensor:
         def interrupt_pass(layer: nn.Linear, inputs: tuple[Any, ...]) -> None:
-            if (features := _compute_features(layer, inputs, batch)) is not None:
-                raise _PassInterrupted(features)
+            if regression and (features := _compute_features(layer, inputs, batch)) is not None:
+                raise _PassInterrupted((features * regression.weights).sum(1) + regression.bias)
 
+        regression = self._regression
         try:
-            with _observe_calls([layer], interrupt_pass):
+            with _observe_calls([regression.layer] if regression else [], interrupt_pass):
                 return self._compute_logits(batch).float()
         except _PassInterrupted as interruption:
-            return torch.addmv(bias, interruption.args[0], weights)
+            return cast(Tensor, interruption.args[0])
+
+
+def index_batch(rows: Batch, selection: slice | NDArray[np.intp]) -> Batch:
+    return Batch(rows.numeric[selection], rows.categorical[selection], rows.labels[selection])
+
+
+def _split_rows(rows: Batch, start: int, stop: int, size: int) -> list[Batch]:
+    return [index_batch(rows, slice(i, min(i + size, stop))) for i in range(start, stop, size)]
 
 
 @contextmanager
@@ -94,8 +119,13 @@ def _compute_features(layer: nn.Linear, inputs: tuple[Any, ...], batch: Batch) -
     return nn.functional.linear(inputs[0], layer.weight[:_FEATURE_COUNT], bias).relu_().float()
 
 
-def _fit_ridge(features: Tensor, targets: Tensor) -> tuple[Tensor, Tensor, Tensor]:
-    """Return the weights, the bias, and the mean squared error of leave-one-out validation."""
+def _fit_regression(
+    layers: Sequence[nn.Module | None], parts: Sequence[Tensor], logits: Sequence[Tensor]
+) -> _Regression | None:
+    """The arguments are the results of the pilot's passes."""
+    if layers[0] is None or len(set(layers)) > 1:
+        return None
+    features, targets = torch.cat(tuple(parts)), torch.cat(tuple(logits))
     means, target_mean = features.mean(0), targets.mean()
     centered, deviations = features - means, targets - target_mean
     gram = centered.T @ centered
@@ -103,4 +133,4 @@ def _fit_ridge(features: Tensor, targets: Tensor) -> tuple[Tensor, Tensor, Tenso
     projections = centered @ torch.linalg.inv_ex(gram)[0]
     weights, leverages = deviations @ projections, (projections * centered).sum(1)
     errors = (centered @ weights - deviations) / (1 - leverages)
-    return weights, target_mean - means @ weights, errors.square().mean()
+    return _Regression(layers[0], weights, target_mean - means @ weights, errors.square().mean())

@@ -9,7 +9,7 @@ from torch import Tensor, nn
 from torch.nn.functional import binary_cross_entropy_with_logits
 
 from gradmesh.data.batch import Batch, concatenate_batches
-from gradmesh.training.pytorch.logit_estimates import PILOT_ROW_COUNT, LogitEstimator
+from gradmesh.training.pytorch.logit_estimates import LogitEstimator, index_batch
 from gradmesh.training.row_sampling import compute_keep_probabilities, draw_rows, has_rare_label
 
 # A smaller module takes little longer for a minibatch than for the selection of its rows.
@@ -41,9 +41,13 @@ class SampledBackward:
         seed: Sequence[int],
         add_gradients: Callable[[int], None],
         iterate_batches: Callable[[Sequence[Batch]], Iterable[Batch]] = iter,
+        has_same_model: bool = False,
     ) -> float | None:
         """Call `add_gradients` after each backward pass, with the number of minibatches whose sum
         of gradients it estimates. Those are the `batches` that `iterate_batches` yields.
+
+        Args:
+            has_same_model: Whether the module is unchanged since the previous call.
 
         Returns:
             The mean loss, or None if the caller must discard those gradients, and run the ordinary
@@ -52,10 +56,7 @@ class SampledBackward:
         if not (self._is_enabled and has_rare_label(np.concatenate([b.labels for b in batches]))):
             return None
         rows, sizes = concatenate_batches(batches), np.array([len(b.labels) for b in batches])
-        logits, variances = self._estimator.estimate_logits(
-            _split_rows(rows, 0, PILOT_ROW_COUNT, sizes.max()),
-            _split_rows(rows, PILOT_ROW_COUNT, sizes.sum(), sizes.max()),
-        )
+        logits, variances = self._estimator.estimate_logits(rows, sizes.max(), has_same_model)
         labels = torch.tensor(rows.labels, device=logits.device)
         weights = torch.tensor(np.float32(1 / sizes).repeat(sizes), device=logits.device)
         # The root mean square of a small residual, if the logit's error is normal.
@@ -70,7 +71,7 @@ class SampledBackward:
         correction, used_count = torch.zeros((), device=logits.device), 0
         for part, count in _pool_rows(indexes, iterate_batches(batches), sizes.max()):
             if len(part):
-                sampled = self._compute_logits(_select_rows(rows, part)).float()
+                sampled = self._compute_logits(index_batch(rows, part)).float()
                 kept = torch.tensor(part, device=logits.device)
                 is_equal = sampled.isclose(logits[kept], _LOGIT_TOLERANCE, _LOGIT_TOLERANCE)
                 if not (is_equal | (variances[kept] != 0)).all():
@@ -87,15 +88,6 @@ class SampledBackward:
         if not (len(indexes) and indexes[0] < end):
             return None
         return max(0.0, float(losses[:end] @ weights[:end] + correction) / used_count)
-
-
-def _select_rows(rows: Batch, selection: slice | NDArray[np.intp]) -> Batch:
-    return Batch(rows.numeric[selection], rows.categorical[selection], rows.labels[selection])
-
-
-def _split_rows(rows: Batch, start: int, stop: int, size: int) -> list[Batch]:
-    starts = range(start, min(stop, len(rows.labels)), size)
-    return [_select_rows(rows, slice(first, min(first + size, stop))) for first in starts]
 
 
 def _pool_rows(
