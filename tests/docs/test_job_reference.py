@@ -11,7 +11,13 @@ from gradmesh.job import Job, SiteConfig, load_job
 
 DOCS = Path(__file__).parents[2] / "docs"
 TABLES = {field.name: field.type for field in msgspec.structs.fields(Job)} | {"sites": SiteConfig}
-DEPENDENT_KEYS = ("beta2", "width_scaling", "early_stopping", "validation_fraction")
+DEPENDENT_KEYS = (
+    "lookahead_steps",
+    "beta2",
+    "width_scaling",
+    "early_stopping",
+    "validation_fraction",
+)
 
 
 def read_documented_defaults(table):
