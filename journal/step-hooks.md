@@ -15,3 +15,12 @@ whose owner was copied. A hook's first argument now lists the original parameter
 the scheduler for good. That is refused, because the schedule is a function of the round alone.
 
 **Tests:** those from `test_hook_that_uses_the_module_has_its_effect_in_pytorch` on in `tests/pytorch/test_handover_state.py`.
+
+## A hook's own state
+
+Every worker now runs the real hooks, and a checkpoint lacks their variables. The check after a load ran the next step twice and compared the parameters. An independent test found three hooks that passed it
+and changed a weight by up to 0.12: a moving average and a mean of gradient norms, which a repeated input leaves unchanged, and a scheduler, which changes only the next step's rate.
+
+Now one to three discarded steps with -2 times the gradient come between the two runs, and the hyperparameters are compared too. The limit fell from 2^-16 of a parameter's norm to 2^-22, since both runs are on one machine.
+The number of discarded steps depends on the worker's rank, so a hook that acts in every seventh call does so in different rounds, which the comparison between workers refuses.
+Scaling the parameters in between would be more sensitive, but would corrupt an average that a hook keeps only for evaluation. **Tests:** `tests/pytorch/test_hook_state.py`.

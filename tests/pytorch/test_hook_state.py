@@ -7,7 +7,7 @@ import torch
 from torch.optim import lr_scheduler
 
 from gradmesh.errors import InputError
-from tests.pytorch.programs import Program, add_hook, create_sgd, set_rate
+from tests.pytorch.programs import Program, add_hook, create_sgd, increment_count, set_rate
 from tests.pytorch.test_programs import check_program, kit_directory  # noqa: F401
 
 
@@ -38,6 +38,15 @@ def step_scheduler_in_hook(loop):
     add_hook(lambda _: scheduler.step())(loop)
 
 
+def average_slowly(loop):
+    loop.state["slow"] = loop.state.get("slow", loop.weight.data).lerp(loop.weight.data, 0.001)
+    loop.weight.data.lerp_(loop.state["slow"], 0.2)
+
+
+def shrink_periodically(loop):
+    loop.weight.data.mul_(1 if increment_count(loop) % 7 else 0.9)
+
+
 def subtract_rate_once(loop):
     if loop.mesh.round >= 3 and not loop.state["count"]:
         loop.group["lr"] -= 0.007
@@ -58,6 +67,8 @@ def assign_rate_once_an_epoch(loop):
 
 PROGRAMS = {
     "average_in_dict": Program(run_setup=add_hook(average_in_dict)),
+    "slow_average": Program(run_setup=add_hook(average_slowly)),
+    "periodic_hook": Program(run_setup=add_hook(shrink_periodically)),
     "previous_gradient": Program(create_sgd, run_setup=add_previous_gradient),
     "earlier_norms": Program(create_sgd, run_setup=clip_by_earlier_norms),
     "scheduler_in_hook": Program(run_setup=step_scheduler_in_hook),
@@ -74,16 +85,10 @@ PROGRAMS = {
 }
 
 
-IS_UNNOTICED = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="no check reveals the state of a step hook"
-)
-UNNOTICED_NAMES = ("average_in_dict", "earlier_norms", "scheduler_in_hook")
-
-
 @pytest.mark.parametrize(
-    "name",
-    [pytest.param(name, marks=[IS_UNNOTICED] * (name in UNNOTICED_NAMES)) for name in PROGRAMS],
+    "faults", [{"restart_all": 17}, {"restart_one": 17}, {"restore": 17}], ids=str
 )
-def test_program_is_refused_or_has_pytorchs_result(check_program, name):  # noqa: F811
+@pytest.mark.parametrize("name", PROGRAMS)
+def test_program_is_refused_or_has_pytorchs_result(check_program, name, faults):  # noqa: F811
     with suppress(InputError):
-        check_program(PROGRAMS[name], {"restart_all": 17})
+        check_program(PROGRAMS[name], faults)

@@ -157,7 +157,8 @@ class LoopLearner:
         self._retain_edits(self._schedule.edits, step.position)
         is_checked = self._is_consecutive and self._step_index is not None
         settings = self._schedule.get_settings(step.position)
-        if self._replica.apply_step(step) and is_checked and not self._has_loop_state:
+        has_report = self._replica.apply_step(step, (self._rank or 0) % _OFFSET_COUNT)
+        if has_report and is_checked and not self._has_loop_state:
             self._compare_edits(settings, self._schedule.edits.get(step.position, {}))
         self._future_edits.pop(step.position, None)
         self._step_index = None

@@ -1,6 +1,7 @@
 """Notices writes to parameters, and differences between workers, without a pass over a table."""
 
 from collections.abc import Collection, Sequence
+from itertools import compress
 
 import numpy as np
 import torch
@@ -66,6 +67,11 @@ class ParameterChecks:
                 "changed; make the same writes on every worker, pass every optimizer to "
                 "MeshOptimizer, and keep such variables in loop_state or in optimizer.state"
             )
+
+    def list_changed_names(self, first: Samples, second: Samples) -> list[str]:
+        """Return the parameters in which two results differ by more than a rounding error."""
+        limits = _ROUNDING_ERROR * self._compute_norms(first)
+        return list(compress(self._names, self._compute_norms(first - second) > limits))
 
     def update_tolerances(
         self, samples: Samples, medians: Sequence[float], *, is_initial: bool

@@ -44,7 +44,12 @@ from gradmesh.training.pytorch.gradients import (
 )
 from gradmesh.training.pytorch.optimizer_state import OptimizerState
 from gradmesh.training.pytorch.parameter_checks import ParameterChecks
-from gradmesh.training.pytorch.schedule import ProgramSettings, Schedule, Settings
+from gradmesh.training.pytorch.schedule import (
+    ProgramSettings,
+    Schedule,
+    Settings,
+    compute_difference,
+)
 from gradmesh.training.pytorch.serialization import (
     decode_content,
     encode_content,
@@ -224,19 +229,31 @@ class Replica:
         lacks_objects = report.hook_count > self._hook_count or self.schedule.lacks_functions
         return lacks_objects or report.has_written > self._has_written
 
-    def apply_step(self, step: Step) -> bool:
-        """Return whether the step has the report of its round."""
+    def apply_step(self, step: Step, counter_offset: int = 0) -> bool:
+        """Return whether the step has the report of its round.
+
+        A load does not restore a hook's own variables. So the step after one runs twice, with
+        discarded steps in between, and must give one result. Their number depends on
+        `counter_offset`, so that a hook's counter takes effect in different rounds on the workers.
+        """
         self.is_exact &= not self.needs_body(step)
         if not (self._has_jumped and self._optimizer_state.count_hooks()):
             return self._run_step(step)
-        # A hook whose own variables the load has not restored gives two different results.
-        snapshot = self.save_state()
-        tables = [rows._replace(values=rows.values.copy()) for rows in step.tables]
-        self._run_step(replace(step, gradient=step.gradient.copy(), tables=tables))
-        projections = self._checks.project_samples(self._samples)
-        self.load_state(snapshot)
-        has_report = self._run_step(step)
-        self._checks.compare_samples(self._samples, projections, step.position + 1, 0.0)
+        snapshot, results = self.save_state(), []
+        # A repeat of the same gradient would leave an average unchanged.
+        for factor in (1, *[-2] * (1 + counter_offset)):
+            tables = [rows._replace(values=factor * rows.values) for rows in step.tables]
+            self._run_step(replace(step, gradient=factor * step.gradient, tables=tables))
+            results.append((self._samples, self.program.current))
+            self.load_state(snapshot)
+        has_report, (samples, settings) = self._run_step(step), results[0]
+        changed_names = self._checks.list_changed_names(samples, self._samples)
+        for name in (*changed_names, *compute_difference(settings, self.program.current)):
+            raise InputError(
+                f"two runs of the step of round {step.position} give different values of {name!r}, "
+                "so a step hook has variables that a restart or a repeat does not restore; keep "
+                "them, and any scheduler that it steps, in loop_state or in optimizer.state"
+            )
         return has_report
 
     def _run_step(self, step: Step) -> bool:
