@@ -67,6 +67,28 @@ class RowAdagrad(torch.optim.Optimizer):
                 table.index_copy_(0, indexes, values)
 
 
+class Muon(torch.optim.Optimizer):
+    """`torch.optim.Muon` in float32. Its bfloat16 products are very slow with only AVX2."""
+
+    def __init__(self, parameters: Iterable[Tensor], lr: float, momentum: float) -> None:
+        super().__init__(parameters, {"lr": lr, "momentum": momentum})
+
+    @torch.no_grad()
+    def step(self) -> None:
+        [group] = self.param_groups
+        for matrix in group["params"]:
+            mean = self.state[matrix].setdefault("mean", torch.zeros_like(matrix))
+            mean.lerp_(matrix.grad, 1 - group["momentum"])
+            update, ratio = matrix.grad.lerp(mean, group["momentum"]), len(matrix) / matrix.shape[1]
+            update = (update.T if ratio > 1 else update) / update.norm().clamp_min(1e-7)
+            for _ in range(5):
+                gram = update @ update.T
+                update = update.addmm(
+                    gram.addmm(gram, gram, beta=-4.775, alpha=2.0315), update, beta=3.4445
+                )
+            matrix.sub_(update.T if ratio > 1 else update, alpha=group["lr"] * max(1, ratio) ** 0.5)
+
+
 def compute_rate_factor(
     settings: Settings, optimizer: torch.optim.Optimizer, step_index: int
 ) -> float:
@@ -172,7 +194,7 @@ class Learner:
         if settings.muon_rate:
             matrices = [item for item in parameters if item.squeeze().ndim == 2]
             parameters = [item for item in parameters if item.squeeze().ndim != 2]
-            optimizers.append(torch.optim.Muon(matrices, settings.muon_rate, 0, settings.momentum))
+            optimizers.append(Muon(matrices, settings.muon_rate, settings.momentum))
         betas = settings.momentum, settings.beta2
         optimizers.append(torch.optim.Adam(parameters, settings.dense_rate, betas, fused=True))
         if len(self.table):

@@ -1,5 +1,6 @@
 """The model file: safetensors with named tensors, the model config and the feature encoding."""
 
+import math
 from dataclasses import dataclass
 from itertools import accumulate, pairwise
 from pathlib import Path
@@ -12,6 +13,7 @@ import xxhash
 from gradmesh.arrays import FloatVector, view_bytes
 from gradmesh.data.encoding import FeatureEncoding
 from gradmesh.errors import GradmeshError, InputError
+from gradmesh.kernels.vectors import compute_magnitude
 from gradmesh.training.config import ModelConfig
 from gradmesh.training.factory import create_trainer
 from gradmesh.training.output_file import open_output_file
@@ -46,9 +48,13 @@ def save_model(
     model_config: ModelConfig,
     encoding: FeatureEncoding,
     metadata: dict[str, str] | None = None,
+    trainer: Trainer | None = None,
 ) -> None:
-    """Write the model as float32, atomically and durably. `model_config` must be trusted."""
-    trainer = create_trainer(model_config, encoding)
+    """Write the model as float32, atomically and durably. `model_config` must be trusted.
+
+    Without `trainer`, the call creates one, which can take as much memory as the model.
+    """
+    trainer = trainer or create_trainer(model_config, encoding)
     layout = trainer.layout
     if parameters.shape != (layout.parameter_count,):
         raise ValueError(
@@ -56,8 +62,10 @@ def save_model(
         )
     parameters = np.ascontiguousarray(parameters, dtype=np.float32)
     # An attention mask is infinite from the start.
-    is_finite = np.isfinite(parameters)
-    if not is_finite.all() and not (is_finite | (parameters == trainer.create_parameters(0))).all():
+    is_finite = math.isfinite(compute_magnitude(parameters))
+    if not (
+        is_finite or (np.isfinite(parameters) | (parameters == trainer.create_parameters(0))).all()
+    ):
         raise GradmeshError(f"{path}: not written, because the model has non-finite parameters.")
     # Release 0.5.0 refuses the key `initial`. It must do so only for an inherited encoding.
     model_fields = msgspec.to_builtins(model_config)

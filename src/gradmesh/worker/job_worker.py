@@ -123,7 +123,7 @@ def run_worker(
         state_directory,
         create_model,
         open_learner,
-        partial(save_trained_model, state_directory / MODEL_FILE_NAME, manifest),
+        partial(save_trained_model, state_directory / MODEL_FILE_NAME, manifest, trainer=trainer),
         host=host,
         create_observer=create_observer,
         create_driver=create_driver,

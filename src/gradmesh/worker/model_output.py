@@ -1,5 +1,6 @@
 """Writes a trained model as a model file."""
 
+from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -7,12 +8,15 @@ import msgspec
 from gradmesh.provisioning.manifest import Manifest
 from gradmesh.training.model_file import save_model
 from gradmesh.training.onnx_file import is_onnx_path, save_onnx_model
+from gradmesh.training.trainer import Trainer
 from gradmesh.worker.publication import TrainedModel
 
 MODEL_FILE_NAME = "model.safetensors"
 
 
-def save_trained_model(path: Path, manifest: Manifest, trained: TrainedModel) -> None:
+def save_trained_model(
+    path: Path, manifest: Manifest, trained: TrainedModel, trainer: Trainer | None = None
+) -> None:
     """The metadata values other than `job_id` are JSON."""
     fields = {
         "round": trained.round,
@@ -28,5 +32,5 @@ def save_trained_model(path: Path, manifest: Manifest, trained: TrainedModel) ->
         fields["has_unverified_weights"] = True
     metadata = {key: msgspec.json.encode(value).decode() for key, value in fields.items()}
     metadata["job_id"] = manifest.job_id
-    save = save_onnx_model if is_onnx_path(path) else save_model
+    save = save_onnx_model if is_onnx_path(path) else partial(save_model, trainer=trainer)
     save(path, trained.model, manifest.job.model, manifest.encoding, metadata)

@@ -75,7 +75,7 @@ class Completion:
 
     def _read_model(self, checkpoint: CheckpointId) -> FloatVector | None:
         try:
-            return read_checkpoint(self._store, checkpoint).learner_state.parameters.copy()
+            return read_checkpoint(self._store, checkpoint).learner_state.parameters
         except LookupError:
             return None
 
