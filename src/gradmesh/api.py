@@ -9,7 +9,18 @@ from typing import Any, TypeVar
 
 from numpy.typing import NDArray
 
-from gradmesh.client import audit, checkpoints, export, kit_check, members, speedup, status, stop
+from gradmesh.client import (
+    audit,
+    authority,
+    checkpoints,
+    export,
+    kit_check,
+    members,
+    speedup,
+    status,
+    steering,
+    stop,
+)
 from gradmesh.client.html_report import page
 from gradmesh.data import reader, synthetic
 from gradmesh.launcher import train
@@ -44,7 +55,7 @@ def _deliver_afterward(amend: Callable[..., Result]) -> Callable[..., Result]:
     @wraps(amend)
     def amend_and_deliver(path: Path, *arguments: Any, **keywords: Any) -> Result:
         result = amend(path, *arguments, **keywords)
-        members.deliver_amendments(path)
+        authority.deliver_amendments(path)
         return result
 
     return _accept_strings(amend_and_deliver)
@@ -72,19 +83,23 @@ def encode_file(
 add_member = _deliver_afterward(members.add_member)
 allow_member = _deliver_afterward(members.allow_member)
 audit_job = _accept_strings(audit.audit_job)
+change_settings = _deliver_afterward(steering.change_settings)
 check_kit = _accept_strings(kit_check.check_kit)
 convert_model = _accept_strings(onnx_file.convert_model)
-deliver_amendments = _accept_strings(members.deliver_amendments)
+deliver_amendments = _accept_strings(authority.deliver_amendments)
 evaluate_files = _accept_strings(evaluation.evaluate_files)
 export_model = _accept_strings(export.export_model)
+finish_job = _deliver_afterward(steering.finish_job)
 generate_dataset = _accept_strings(synthetic.generate_dataset)
 get_job_status = _accept_strings(status.get_job_status)
+get_settings = _accept_strings(steering.get_settings)
 list_checkpoints = _accept_strings(checkpoints.list_checkpoints)
 measure_run_weights = _accept_strings(speedup.measure_run_weights)
 merge_histogram_files = _accept_strings(evaluation.merge_histogram_files)
 predict_file = _accept_strings(scoring.predict_file)
 provision_job = _accept_strings(provision.provision_job)
 remove_member = _deliver_afterward(members.remove_member)
+remove_members = _deliver_afterward(members.remove_members)
 renew_certificates = _accept_strings(members.renew_certificates)
 restore_checkpoint = _deliver_afterward(members.restore_checkpoint)
 run_worker = _accept_strings(kit_worker.run_kit_worker)

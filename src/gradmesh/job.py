@@ -1,5 +1,6 @@
 """The job file. docs/configuration.md describes each key."""
 
+from collections.abc import Collection
 from pathlib import Path
 from typing import Annotated, Any
 
@@ -9,18 +10,19 @@ from msgspec.structs import replace
 from gradmesh.config_file import convert_document, read_toml
 from gradmesh.data.config import DataConfig
 from gradmesh.errors import InputError
-from gradmesh.optimizers.schedule import sample_schedule_factors
+from gradmesh.optimizers.schedule import get_peak_learning_rate, sample_schedule_factors
 from gradmesh.protocol import (
+    MAX_ROUNDS,
     InfluenceConfig,
     NetworkConfig,
+    Overrides,
     ProtocolSettings,
     TrackingConfig,
+    override_table,
 )
 from gradmesh.training.config import ModelConfig, TrainingConfig
 from gradmesh.training.defaults import resolve_training_defaults
 
-# Rounds are 32-bit integers in messages.
-_MAX_ROUNDS = 1_000_000_000
 # Keys of releases up to 0.3.0.
 REMOVED_KEYS = {
     "training": ("refinement_rounds",),
@@ -57,10 +59,17 @@ class Job(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     influence: InfluenceConfig = field(default_factory=InfluenceConfig)
     sites: tuple[SiteConfig, ...] = ()
 
+    def apply_overrides(self, overrides: Overrides) -> "Job":
+        names = {key.partition(".")[0] for key in overrides}
+        return replace(self, **{n: override_table(getattr(self, n), n, overrides) for n in names})
+
     def create_protocol_settings(self) -> ProtocolSettings:
         has_custom_loss = self.model.factory is not None or self.model.kind == "external"
         return ProtocolSettings(
             rounds=self.training.rounds,
+            is_continuous=self.training.is_continuous,
+            decay_rounds=self.training.decay_rounds,
+            learning_rate=get_peak_learning_rate(self.training),
             local_steps=self.training.min_local_steps,
             batch_size=self.training.batch_size,
             validation_rounds=self.training.validation_rounds,
@@ -87,10 +96,34 @@ def parse_job(path: Path, document: dict[str, Any]) -> Job:
     defaults: dict[str, Any] = {"data": {"shards": []}} if is_external else {}
     job = convert_document(path, defaults | document, Job)
     job = resolve_defaults(job, document)
+    for message, is_violated in _list_mode_rules(job, document.get("training", {})).items():
+        if is_violated:
+            raise InputError(f"{path}: {message}")
+    check_consistency(path, job, document)
+    return job
+
+
+def check_consistency(path: Path, job: Job, document: dict[str, Any]) -> None:
+    """`document` has the keys of `job` that the user has named."""
     for message, is_violated in _list_contradictions(job, document).items():
         if is_violated:
             raise InputError(f"{path}: {message}")
-    return job
+
+
+def _list_mode_rules(job: Job, given_keys: Collection[str]) -> dict[str, bool]:
+    if not job.training.is_continuous:
+        return {}
+    return {
+        'model.kind = "external" cannot be continuous, because the loop has its own schedule and '
+        "saves its own model; use model.factory, or set training.rounds and remove training.mode": (
+            job.model.kind == "external"
+        ),
+        "a continuous job has no last round; remove training.rounds, and end the job with "
+        "`gradmesh finish`": "rounds" in given_keys,
+        "a continuous job ends only with `gradmesh finish`; remove training.early_stopping": (
+            job.training.early_stopping
+        ),
+    }
 
 
 def _refuse_removed_keys(path: Path, document: dict[str, Any]) -> None:
@@ -169,8 +202,8 @@ def _list_contradictions(job: Job, document: dict[str, Any]) -> dict[str, bool]:
         "above 0, or set training.early_stopping = false": (
             job.training.early_stopping is True and job.training.validation_fraction == 0
         ),
-        f"training.rounds = {job.training.rounds} is above {_MAX_ROUNDS}; lower it": (
-            job.training.rounds > _MAX_ROUNDS
+        f"training.rounds = {job.training.rounds} is above {MAX_ROUNDS}; lower it": (
+            job.training.rounds > MAX_ROUNDS
         ),
     }
     rules["training.lookahead_steps has no effect with tracking.overlap; remove one of them"] = (

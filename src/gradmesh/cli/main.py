@@ -7,7 +7,7 @@ from typing import Annotated, Any
 import typer
 from typer.core import TyperGroup
 
-from gradmesh.cli import checkpoints, deployment, inspection, members, models, training
+from gradmesh.cli import deployment, inspection, members, models, steering, training
 from gradmesh.cli.parameters import ProxyUrl
 from gradmesh.cli.streams import enable_utf8
 from gradmesh.errors import GradmeshError, InputError, report_file_errors
@@ -67,6 +67,6 @@ def configure_process(
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 
 
-for _commands in (training, inspection, models, deployment, checkpoints):
+for _commands in (training, inspection, models, deployment, steering):
     app.add_typer(_commands.app)
 app.add_typer(members.app, name="members")

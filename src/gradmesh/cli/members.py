@@ -15,6 +15,8 @@ from gradmesh.errors import GradmeshError
 app = typer.Typer(no_args_is_help=True, help="Change the members of a job, also in mid-run.")
 
 _Index = Annotated[int, Argument(min=0, help="The worker's index.")]
+_Indexes = Annotated[list[int] | None, Argument(min=0, help="The workers' indexes.")]
+_Site = Annotated[str | None, Option("--site", help="Selects every worker of this site.")]
 _DataPath = Annotated[Path | None, Option("--data", help="Its shard. A run needs it.")]
 
 
@@ -57,31 +59,33 @@ def run_update_command(
 
 
 @app.command("remove")
-def run_remove_command(path: KitsPath, index: _Index) -> None:
-    """Remove a worker from the objective. It exits once the others have continued."""
-    from gradmesh.client.members import remove_member
+def run_remove_command(path: KitsPath, indexes: _Indexes = None, site: _Site = None) -> None:
+    """Remove workers from the objective. They exit once the others have continued."""
+    from gradmesh.client.descriptions import describe_workers
+    from gradmesh.client.members import remove_members
 
-    remove_member(path, index, "remove")
+    print(f"removed {describe_workers(remove_members(path, indexes or (), site=site))}")
     run_deliver_command(path)
 
 
 @app.command("revoke")
-def run_revoke_command(path: KitsPath, index: _Index) -> None:
-    """Remove a worker and refuse its certificate."""
+def run_revoke_command(path: KitsPath, indexes: _Indexes = None, site: _Site = None) -> None:
+    """Remove workers and refuse their certificates."""
     from gradmesh.client.checkpoints import find_checkpoint_without
-    from gradmesh.client.members import remove_member
+    from gradmesh.client.descriptions import describe_workers
+    from gradmesh.client.members import remove_members
 
     # Checkpoint 0 is always retained, and a revocation must not depend on an answer.
     round_number: int | None = 0
     with suppress(GradmeshError):
-        checkpoint = find_checkpoint_without(path, index)
+        checkpoint = find_checkpoint_without(path, indexes or (), site)
         round_number = checkpoint.round if checkpoint else None
-    remove_member(path, index, "revoke")
+    indexes = remove_members(path, indexes or (), site=site, action="revoke")
     if round_number is not None:
         command = shlex.join(["gradmesh", "restore", str(path), "--round", str(round_number)])
         print(
-            f"the training of worker {index} remains in the model. To erase it before the job "
-            f"ends, with all training since: {command}"
+            f"the training of {describe_workers(indexes)} remains in the model. To erase it before "
+            f"the job ends, with all training since: {command}"
         )
     run_deliver_command(path)
 
@@ -128,7 +132,7 @@ def run_renew_command(
 @app.command("deliver")
 def run_deliver_command(path: KitsPath) -> None:
     """Send the signed changes again, and wait until a quorum has logged them."""
-    from gradmesh.client.members import deliver_amendments
+    from gradmesh.client.authority import deliver_amendments
 
     if indexes := deliver_amendments(path):
         print(f"a quorum has logged the change, as workers {indexes} confirm")

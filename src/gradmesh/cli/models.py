@@ -23,7 +23,7 @@ _Factory = Annotated[
 @app.command("export")
 def run_export_command(
     path: Annotated[
-        Path, Argument(metavar="RUN", help="A run, a state directory, or a model file.")
+        Path, Argument(metavar="RUN", help="A run, a kit, a state directory, or a model file.")
     ],
     output_path: Annotated[Path, Option("--output", help="A .safetensors or .onnx file to write.")],
     worker_index: Annotated[
@@ -31,7 +31,7 @@ def run_export_command(
     ] = None,
     factory: _Factory = None,
 ) -> None:
-    """Write a worker's current model, also while it trains."""
+    """Write a job's current model, also while it trains. A continuous job gives its average."""
     from gradmesh.client.export import export_model
     from gradmesh.provisioning.factory_path import allow_factory_import
     from gradmesh.training.onnx_file import convert_model
@@ -42,13 +42,21 @@ def run_export_command(
         print(f"wrote the model of {path} to {output_path}")
         return
     progress = export_model(path, output_path, worker_index)
-    stage = "the final model" if progress.is_finished else f"the model of round {progress.round}"
+    kind = "moving average" if progress.is_averaged else "model"
+    stage = "the final model" if progress.is_finished else f"the {kind} of round {progress.round}"
     print(f"wrote {stage} to {output_path}")
-    if not progress.is_finished and progress.position < progress.round:
+    weights = progress.applied_weights.values()
+    print(
+        f"audit: {progress.audit}; applied weights: {min(weights, default=0):.3f} to "
+        f"{max(weights, default=0):.3f}"
+    )
+    if not (progress.is_finished or progress.is_averaged) and progress.position < progress.round:
         print(
             f"the job is repeating rounds: this model is at position {progress.position} of the "
             "schedule, so an earlier export can have a lower loss"
         )
+    for index, weight in progress.clipped_workers.items():
+        output.print_limit(index, weight)
     output.print_missing_workers(progress.missing_workers)
 
 

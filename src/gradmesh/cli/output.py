@@ -101,7 +101,8 @@ def describe_job(status: "JobStatus") -> str:
     repeat = "" if position is None else f"; repeating rounds, at position {position}"
     if status.expected_last_round not in (None, status.total_rounds):
         repeat += f"; expected last round {status.expected_last_round}"
-    return f"job {status.job_id}: {status.total_rounds} rounds{repeat}{term}{audit}"
+    length = f"{status.total_rounds} rounds" if status.total_rounds else "continuous"
+    return f"job {status.job_id}: {length}{repeat}{term}{audit}"
 
 
 def format_weight(weight: float | None) -> str | None:
@@ -137,6 +138,8 @@ def print_status(status: "JobStatus") -> None:
             print_limit(worker.index, worker.effective_weight)
     print_underweighted({worker.index: worker.applied_weight for worker in status.workers})
     print_rejected_files(status.rejected_files)
+    if status.settings:
+        print("changed settings:", ", ".join(f"{k} = {v}" for k, v in status.settings.items()))
     print(describe_job(status))
     if wait := describe_wait(status):
         print(wait)

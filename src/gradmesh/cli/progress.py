@@ -41,7 +41,9 @@ class _LineDisplay(LaunchListener):
         self._printed_at = 0.0
 
     def show_progress(self, progress: RunProgress) -> None:
-        line_index = _LINE_COUNT * progress.round // progress.total_rounds
+        line_index = (
+            _LINE_COUNT * progress.round // total if (total := progress.total_rounds) else 0
+        )
         is_overdue = time.monotonic() - self._printed_at > _MAX_LINE_INTERVAL_SECONDS
         if line_index > self._line_index or is_overdue:
             self._line_index, self._printed_at = line_index, time.monotonic()
@@ -77,7 +79,8 @@ class _BarDisplay(LaunchListener):
 
 def _describe_progress(progress: RunProgress) -> str:
     loss = "" if progress.loss is None else f", training loss {progress.loss:.4f}"
+    total = f"/{progress.total_rounds}" if progress.total_rounds else ""
     return (
-        f"round {progress.round}/{progress.total_rounds}, "
+        f"round {progress.round}{total}, "
         f"{progress.running_count}/{progress.worker_count} workers{loss}"
     )

@@ -1,5 +1,6 @@
 """`gradmesh checkpoints`: the certified checkpoints from which a job can continue."""
 
+from collections.abc import Iterable
 from math import inf
 from pathlib import Path
 from typing import NamedTuple
@@ -38,11 +39,16 @@ def list_checkpoints(path: Path) -> list[RetainedCheckpoint]:
     return _read_history(open_cluster(path)).checkpoints
 
 
-def find_checkpoint_without(path: Path, index: int) -> RetainedCheckpoint | None:
-    """Return the model's newest ancestor from before a worker trained, or None if it has not."""
-    checkpoints, first_rounds = _read_history(open_cluster(path))
+def find_checkpoint_without(
+    path: Path, indexes: Iterable[int], site: str | None = None
+) -> RetainedCheckpoint | None:
+    """Return the model's newest ancestor from before these workers trained, or None if none has."""
+    cluster = open_cluster(path)
+    checkpoints, first_rounds = _read_history(cluster)
+    selected = cluster.select_workers(indexes, site)
+    first_round = min(filter(None, map(first_rounds.get, selected)), default=0)
     ancestors = (item for item in reversed(checkpoints) if not item.is_discarded)
-    return next((item for item in ancestors if item.round < first_rounds.get(index, 0)), None)
+    return next((item for item in ancestors if item.round < first_round), None)
 
 
 def _read_history(cluster: Cluster) -> _History:

@@ -1,14 +1,17 @@
 """A job as a command addresses it: through a run directory or through a kit."""
 
+from collections.abc import Iterable
 from dataclasses import dataclass
 from pathlib import Path
 
 from gradmesh.client.process_table import LocalHost
 from gradmesh.client.queries import QueryResult, query_workers
 from gradmesh.client.run_directory import RunDirectory
+from gradmesh.config_file import suggest_name
 from gradmesh.errors import GradmeshError, InputError
+from gradmesh.job import Job
 from gradmesh.paths import resolve_path
-from gradmesh.protocol import Membership, count_attackers
+from gradmesh.protocol import Member, Membership, count_attackers
 from gradmesh.provisioning.kit import CERTIFICATE_FILE_NAME, Kit, load_kit
 from gradmesh.transport.handshake import Address
 from gradmesh.worker.host import WorkerHost
@@ -26,14 +29,38 @@ class Cluster:
     membership: Membership
     run: RunDirectory | None
 
-    def query_members(self, query: Query | None = None) -> QueryResult:
+    def query_members(
+        self, query: Query | None = None, addresses: dict[int, Address] | None = None
+    ) -> QueryResult:
         """The first workers that answer may all be on the smaller side of a partition."""
         return query_workers(
             self.kit,
-            self.get_addresses(),
+            self.get_addresses() if addresses is None else addresses,
             query or Query(),
             lambda answer: answer.status.term.wait_reason != "quorum",
         )
+
+    @property
+    def job(self) -> Job:
+        """The manifest's, with the values that `gradmesh set` has signed."""
+        return self.kit.manifest.job.apply_overrides(self.membership.overrides)
+
+    def select_workers(self, indexes: Iterable[int], site: str | None = None) -> dict[int, Member]:
+        """Return the present and former members that have one of `indexes`, or are in `site`."""
+        workers, indexes = self.membership.members | self.membership.former_members, set(indexes)
+        if unknown := indexes - workers.keys():
+            raise InputError(
+                f"the job has no worker {min(unknown)}; use an index below {len(workers)}"
+            )
+        if site is not None:
+            self.check_site(site)
+        elif not indexes:
+            raise InputError("no worker is named; pass their indexes, or --site")
+        return {i: member for i, member in workers.items() if i in indexes or member.site == site}
+
+    def check_site(self, site: str) -> None:
+        if site not in (names := list(self.membership.sites)):
+            raise InputError(f"--site must name a site of the job; {suggest_name(site, names)}")
 
     def has_lost_defense(self, member_count: int) -> bool:
         """Return whether the job had enough members for the defense, and `member_count` is not."""

@@ -9,6 +9,7 @@ from gradmesh.client.amendments import list_outdated_workers
 from gradmesh.client.cluster import Cluster, create_unreachable_error
 from gradmesh.client.status import select_corroborated
 from gradmesh.errors import GradmeshError
+from gradmesh.provisioning.kit import AMENDMENTS_FILE_NAME
 from gradmesh.worker.query_handler import Answer, Query
 
 _CONFIRMATION_TIMEOUT_SECONDS = 30.0
@@ -22,7 +23,7 @@ _logger = logging.getLogger(__name__)
 def send_amendments(cluster: Cluster, path: Path) -> list[int]:
     """Return the workers that confirm all amendments of the kit, or raise GradmeshError."""
     query, started_at = Query(cluster.kit.signed_amendments), time.monotonic()
-    blocked_seconds = _BLOCKED_TIMEOUTS * cluster.kit.manifest.job.network.liveness_timeout_seconds
+    blocked_seconds = _BLOCKED_TIMEOUTS * cluster.job.network.liveness_timeout_seconds
     while answers := (result := cluster.query_members(query)).answers:
         if indexes := _list_confirmations(cluster, answers):
             return indexes
@@ -40,7 +41,8 @@ def send_amendments(cluster: Cluster, path: Path) -> list[int]:
     raise GradmeshError(
         "the change is pending: it is signed and stored, but no worker has confirmed that a quorum "
         "has logged it, so the job can still finish without it; retry with "
-        f"`gradmesh members deliver {path}`. Cause: {cause}"
+        f"`gradmesh members deliver {path}`. A worker also reads it from {AMENDMENTS_FILE_NAME} in "
+        f"its kit when it starts. Cause: {cause}"
     )
 
 
@@ -76,8 +78,14 @@ def _check_model_has_amendments(cluster: Cluster, answers: list[Answer]) -> None
             f"the job finished before workers {indexes} were added or removed, so its final "
             "model does not have that change; provision a new job"
         )
-    if any(amendment.action == "restore" for amendment in membership.amendments[version:]):
+    actions = {amendment.action for amendment in membership.amendments[version:]}
+    if "restore" in actions:
         raise GradmeshError("the job finished before the restore; provision a new job")
+    if "set" in actions:
+        raise GradmeshError(
+            "the job finished before the settings changed; to train on with them, extend it with "
+            "`gradmesh set KITS training.rounds=ROUNDS`"
+        )
     if changed:
         _logger.warning(
             "the job finished before workers %s were revoked, so its final model includes "

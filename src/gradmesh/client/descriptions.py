@@ -1,6 +1,6 @@
 """Sentences that the command line and the report share."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Collection, Iterable, Sequence
 from itertools import groupby
 from typing import TYPE_CHECKING
 
@@ -11,7 +11,7 @@ _WAIT_DESCRIPTIONS = {
     "quorum": (
         "waiting for a quorum: a round needs {quorum_size} of the {worker_count} workers with a "
         "path to one leader.{absent} Start them, or repair their links; `gradmesh check KIT` tests "
-        "those. Run `gradmesh members remove` for each worker that will not return."
+        "those. Run `gradmesh members remove` for the workers that will not return."
     ),
     "start": (
         "waiting for workers to start.{absent} Start them. After network.start_timeout_seconds, "
@@ -108,6 +108,10 @@ def format_age(seconds: float | None) -> str | None:
     units = (("d", 86_400), ("h", 3600), ("m", 60))
     unit, size = next((item for item in units if abs(seconds) >= item[1]), ("s", 1))
     return f"{seconds / size:.1f}{unit}"
+
+
+def describe_workers(indexes: Collection[int]) -> str:
+    return f"{'workers' if len(indexes) > 1 else 'worker'} {format_indexes(indexes)}"
 
 
 def format_indexes(indexes: Iterable[int]) -> str:

@@ -1,8 +1,13 @@
-"""Writes a worker's durable model as a model file, also while the worker runs."""
+"""Writes a job's model as a model file, from a worker's disk or over the network."""
 
 import logging
 from pathlib import Path
 
+from msgspec.structs import replace
+
+from gradmesh.client.amendments import update_membership
+from gradmesh.client.cluster import Cluster, open_cluster
+from gradmesh.client.download import download_checkpoint
 from gradmesh.client.run_directory import RunDirectory
 from gradmesh.client.states import (
     is_state_directory,
@@ -11,10 +16,17 @@ from gradmesh.client.states import (
 )
 from gradmesh.data.batch import Batch
 from gradmesh.errors import GradmeshError, InputError
-from gradmesh.protocol import Store, StoredState, replay_log
+from gradmesh.paths import path_exists
+from gradmesh.protocol import Store, StoredState, decode_job_state, replay_log
 from gradmesh.provisioning.factory_path import allow_factory_import
-from gradmesh.provisioning.kit import load_kit, read_manifest, read_membership
+from gradmesh.provisioning.kit import (
+    CERTIFICATE_FILE_NAME,
+    load_kit,
+    read_manifest,
+    read_membership,
+)
 from gradmesh.storage.segments import CorruptLogError
+from gradmesh.training.moving_average import AveragingLearner, get_average
 from gradmesh.worker.job_worker import create_checked_trainer, create_worker_learner
 from gradmesh.worker.model_output import save_trained_model
 from gradmesh.worker.publication import (
@@ -34,13 +46,18 @@ class _NoRows:
 
 
 def export_model(path: Path, output_path: Path, worker_index: int | None = None) -> TrainedModel:
-    """Export from a run or a state directory, and return the exported model.
+    """Export from a run, a kit or a state directory, and return the exported model.
 
     The output is ONNX if `output_path` ends in ".onnx", and safetensors otherwise.
 
-    Without `worker_index`, a run gives the model of its newest committed round.
+    Without `worker_index`, a run gives the model of its newest committed round. A kit gives
+    that of the running job's newest checkpoint. For a continuous job, both are the moving average.
     """
     run = RunDirectory(path)
+    if path_exists(path / CERTIFICATE_FILE_NAME):
+        if (cluster := open_cluster(path)).run is None:
+            return _export_deployment(cluster, output_path, worker_index)
+        run = cluster.run or run
     if run.is_set_up:
         kit = load_kit(run.kits_directory)
         manifest, kit_amendments = kit.manifest, kit.signed_amendments
@@ -52,7 +69,7 @@ def export_model(path: Path, output_path: Path, worker_index: int | None = None)
     else:
         raise InputError(
             f"{path} is not a run; name the --output-directory of `gradmesh train`, or, without "
-            "--worker, the --state-directory of `gradmesh worker`"
+            "--worker, a kit or the --state-directory of `gradmesh worker`"
         )
 
     def read_model(store: Store, state: StoredState) -> TrainedModel | None:
@@ -66,16 +83,39 @@ def export_model(path: Path, output_path: Path, worker_index: int | None = None)
         membership = read_membership(
             path, max(state.hard_state.amendments, kit_amendments, key=len)
         )
-        if (model := read_final_model(store, state)) is None:
-            learner = create_worker_learner(
-                manifest, create_checked_trainer(manifest), _NoRows(), 0, has_shard=False
-            )
-            replay_log(store, state, learner, state.committed.entry.index)
-            model = learner.get_parameters()
-        return describe_model(model, state.committed, membership)
+        if (model := read_final_model(store, state)) is not None:
+            return describe_model(model, state.committed, membership)
+        learner = create_worker_learner(
+            manifest, create_checked_trainer(manifest), _NoRows(), 0, has_shard=False
+        )
+        replay_log(store, state, learner, state.committed.entry.index)
+        trained = describe_model(learner.get_parameters(), state.committed, membership)
+        if isinstance(learner, AveragingLearner) and plan.needs_gradients:
+            return replace(trained, model=learner.average, is_averaged=True)
+        return trained
 
     if (trained := read_state_directory(path, read_model, _raise_corruption_error)) is None:
         raise GradmeshError(f"{path} has no trained model; retry once the worker is training")
+    save_trained_model(output_path, manifest, trained)
+    return trained
+
+
+def _export_deployment(
+    cluster: Cluster, output_path: Path, worker_index: int | None
+) -> TrainedModel:
+    if worker_index is not None:
+        raise InputError("--worker needs a run; remove it, because a kit gives the certified model")
+    cluster, manifest = update_membership(cluster), cluster.kit.manifest
+    allow_factory_import(manifest.job.model.factory, Path.cwd())
+    checkpoint, view = download_checkpoint(cluster)
+    state, learner_state = decode_job_state(checkpoint.job_state), checkpoint.learner_state
+    is_averaged = manifest.job.training.is_continuous and not state.ledger.has_result
+    model = get_average(learner_state) if is_averaged else learner_state.parameters
+    trained = replace(
+        describe_model(model, state, cluster.membership),
+        is_finished=state.ledger.has_result and not view.remaining_rounds,
+        is_averaged=is_averaged,
+    )
     save_trained_model(output_path, manifest, trained)
     return trained
 

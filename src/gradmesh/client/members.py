@@ -1,26 +1,23 @@
-"""`gradmesh members`: signed changes to the membership of a job.
-
-An amendment is stored in the operator's kit before any worker sees it, so a version number is
-never signed twice. A kit from a backup first gets the later ones from the workers, which spread
-each amendment to each other.
-"""
+"""`gradmesh members` and `restore`: signed changes to the members and the model of a job."""
 
 import dataclasses
-import fcntl
 import logging
-from collections.abc import Iterable, Iterator
-from contextlib import contextmanager
+from collections.abc import Iterable, Sequence
 from datetime import timedelta
 from pathlib import Path
 from typing import Any, Literal
 
 from msgspec.structs import replace
 
-from gradmesh.client.amendments import fetch_amendments
+from gradmesh.client.authority import (
+    check_job_is_unfinished,
+    open_authority,
+    sign_amendment,
+    store_amendments,
+)
 from gradmesh.client.checkpoints import list_checkpoints
-from gradmesh.client.cluster import Cluster, open_cluster
-from gradmesh.client.delivery import send_amendments
-from gradmesh.client.descriptions import describe_lost_defense
+from gradmesh.client.cluster import Cluster
+from gradmesh.client.descriptions import describe_lost_defense, describe_workers
 from gradmesh.client.member_shards import (
     UNKNOWN_SHARD,
     check_objective_weight,
@@ -29,28 +26,20 @@ from gradmesh.client.member_shards import (
     describe_shard,
     find_predecessor,
 )
-from gradmesh.client.removals import is_last_member_with_rows, plan_removal
-from gradmesh.client.states import read_newest_state
-from gradmesh.config_file import suggest_name
+from gradmesh.client.removals import list_members_with_rows, plan_removal
 from gradmesh.data.statistics import ShardStatistics
-from gradmesh.errors import GradmeshError, InputError, prefix_errors
+from gradmesh.errors import InputError, prefix_errors
 from gradmesh.paths import (
-    add_error_filename,
     path_exists,
 )
-from gradmesh.protocol import MAX_ALLOWANCE, MAX_WORKER_COUNT, Amendment, AmendmentAction, Member
+from gradmesh.protocol import MAX_ALLOWANCE, MAX_WORKER_COUNT, AmendmentAction, Member
 from gradmesh.provisioning.kit import (
-    AUTHORITY_KEY_FILE_NAME,
     CERTIFICATE_FILE_NAME,
     Kit,
     get_worker_kit_directory,
-    read_private_key,
-    update_amendments,
     write_kit,
 )
-from gradmesh.provisioning.manifest import AmendmentRecord, sign_document
 from gradmesh.provisioning.profiles import describe_added_member
-from gradmesh.provisioning.shard_identity import compute_row_digest
 from gradmesh.provisioning.shard_splits import find_split_shards
 from gradmesh.provisioning.topology import check_connectivity, parse_address
 from gradmesh.storage.files import write_atomically
@@ -62,7 +51,7 @@ from gradmesh.transport.certificates import (
     issue_certificate,
 )
 
-_LOCK_FILE_NAME = "members.lock"
+RemovalAction = Literal["remove", "revoke"]
 
 _logger = logging.getLogger(__name__)
 
@@ -81,7 +70,7 @@ def add_member(
         address: Where the worker accepts connections. In a deployment, None makes it outbound-only.
         data_path: Its shard. A run needs it, and row weighting needs it or `statistics_path`.
     """
-    with _open_authority(path) as (cluster, authority):
+    with open_authority(path) as (cluster, authority):
         member = _create_member(cluster, site, address)
         shard = describe_shard(cluster, member.index, data_path, statistics_path)
         cluster = _update_split_shards(cluster, authority, member.index, shard, data_path)
@@ -92,11 +81,13 @@ def add_member(
         member = replace(member, public_key=get_public_key(credentials))
         predecessor = find_predecessor(cluster, shard, data_path)
         kit = _amend_kit(cluster, authority, "add", member, shard, predecessor_index=predecessor)
+        with prefix_errors(f"cannot add worker {member.index}"):
+            check_connectivity(kit.create_membership())
         directory = get_worker_kit_directory(cluster.kit_directory, member.index)
         write_kit(directory, dataclasses.replace(kit, index=member.index, credentials=credentials))
         if cluster.run is not None and data_path is not None:
             cluster.run.link_shard(member.index, data_path)
-        _store_amendments(cluster, kit.signed_amendments)
+        store_amendments(cluster, kit.signed_amendments)
     return member.index, directory
 
 
@@ -104,7 +95,7 @@ def update_member(
     path: Path, index: int, *, data_path: Path | None = None, statistics_path: Path | None = None
 ) -> None:
     """Sign a member's shard again, after it was split or replaced. Its weight does not change."""
-    with _open_authority(path) as (cluster, authority):
+    with open_authority(path) as (cluster, authority):
         if (member := cluster.membership.members.get(index)) is None:
             raise InputError(f"worker {index} is not a member; `gradmesh status` lists the members")
         shard = describe_shard(cluster, index, data_path, statistics_path)
@@ -115,7 +106,7 @@ def update_member(
         kit = _amend_kit(cluster, authority, "update", member, shard)
         if cluster.run is not None and data_path is not None:
             cluster.run.replace_shard(index, data_path)
-        _store_amendments(cluster, kit.signed_amendments)
+        store_amendments(cluster, kit.signed_amendments)
 
 
 def _update_split_shards(
@@ -138,50 +129,80 @@ def _update_split_shards(
     return cluster
 
 
-def remove_member(path: Path, index: int, action: Literal["remove", "revoke"] = "remove") -> None:
+def remove_member(path: Path, index: int, action: RemovalAction = "remove") -> None:
     """Remove a worker, or also refuse its certificate. Repeating a call changes nothing."""
+    remove_members(path, [index], action=action)
+
+
+def remove_members(
+    path: Path,
+    indexes: Iterable[int] = (),
+    *,
+    site: str | None = None,
+    action: RemovalAction = "remove",
+) -> list[int]:
+    """Remove all of `indexes` and all workers of `site` in one round, or none. Return them."""
     if action not in ("remove", "revoke"):
         raise InputError(f'action is {action!r}; use "remove" or "revoke"')
-    with _open_authority(path) as (cluster, authority):
-        membership, member = cluster.membership, _find_worker(cluster, index)
-        if set(membership.members) == {index}:
-            raise InputError(f"worker {index} is the last member; stop it instead")
+    with open_authority(path) as (cluster, authority):
+        membership, members = cluster.membership, cluster.select_workers(indexes, site)
+        if not (remaining := membership.members.keys() - members.keys()):
+            subject = describe_workers(membership.members)
+            raise InputError(
+                f"cannot {action} {subject}: no member would remain; stop the job instead"
+            )
         amended = membership.revoked_indexes if action == "revoke" else membership.former_members
-        if index not in amended:
-            _check_rows_remain(cluster, index, action)
-            waived = plan_removal(cluster, index, is_revocation=action == "revoke")
-            kit = _amend_kit(cluster, authority, action, member, waived_indexes=waived)
-            _store_amendments(cluster, kit.signed_amendments)
-        if cluster.has_lost_defense(member_count := len(membership.members.keys() - {index})):
-            _logger.warning("%s", describe_lost_defense(member_count))
+        if pending := members.keys() - amended:
+            _sign_removals(cluster, authority, [members[i] for i in sorted(pending)], action)
+        if cluster.has_lost_defense(len(remaining)):
+            _logger.warning("%s", describe_lost_defense(len(remaining)))
+    return sorted(members)
 
 
-def _check_rows_remain(cluster: Cluster, index: int, action: AmendmentAction) -> None:
-    if not is_last_member_with_rows(cluster, index):
+def _sign_removals(
+    cluster: Cluster, authority: Authority, members: Sequence[Member], action: RemovalAction
+) -> None:
+    """A stolen key must be revocable, also if that splits the job, or after the job's end."""
+    indexes, kit = {member.index for member in members}, cluster.kit
+    if action == "remove" or cluster.run:
+        check_job_is_unfinished(cluster)
+    _check_rows_remain(cluster, indexes, action)
+    waived = plan_removal(cluster, indexes, is_revocation=action == "revoke")
+    for member in members[:-1]:
+        kit = sign_amendment(kit, authority, action, member)
+    kit = sign_amendment(kit, authority, action, members[-1], waived_indexes=waived)
+    if action == "remove":
+        with prefix_errors(f"cannot remove {describe_workers(indexes)}"):
+            check_connectivity(kit.create_membership())
+    store_amendments(cluster, kit.signed_amendments)
+
+
+def _check_rows_remain(cluster: Cluster, indexes: set[int], action: RemovalAction) -> None:
+    if not set() < list_members_with_rows(cluster) <= indexes:
         return
     problem = "no other member has rows, so the job takes no step until one has"
     if action == "remove":
         raise InputError(
-            f"cannot remove worker {index}: {problem}. First add a worker with rows, or start one "
-            "whose shard has gained some. To move this shard, use `gradmesh members revoke`, and "
-            "add it again"
+            f"cannot remove {describe_workers(indexes)}: {problem}. First add a worker with rows, "
+            "or start one whose shard has gained some. To move this shard, use "
+            "`gradmesh members revoke`, and add it again"
         )
-    _logger.warning("without worker %d, %s", index, problem)
+    _logger.warning("without %s, %s", describe_workers(indexes), problem)
 
 
 def waive_workers(path: Path, indexes: Iterable[int]) -> None:
     """Let a job continue without the rounds or the final model that only these workers have."""
-    with _open_authority(path) as (cluster, authority):
-        waived = tuple(sorted(set(indexes)))
-        if not (members := [_find_worker(cluster, index) for index in waived]):
+    with open_authority(path) as (cluster, authority):
+        if not (waived := tuple(sorted(set(indexes)))):
             raise InputError("indexes is empty; name the workers that the job waits for")
-        kit = _amend_kit(cluster, authority, "waive", members[0], waived_indexes=waived)
-        _store_amendments(cluster, kit.signed_amendments)
+        member = cluster.select_workers(waived)[waived[0]]
+        kit = _amend_kit(cluster, authority, "waive", member, waived_indexes=waived)
+        store_amendments(cluster, kit.signed_amendments)
 
 
 def allow_member(path: Path, index: int, allowance: float) -> None:
     """Multiply the influence limits of a worker by `allowance`, in place of its previous one."""
-    with _open_authority(path) as (cluster, authority):
+    with open_authority(path) as (cluster, authority):
         membership, config = cluster.membership, cluster.kit.manifest.job.influence
         if index not in membership.members:
             raise InputError(f"worker {index} is not a member; `gradmesh status` lists the members")
@@ -196,12 +217,12 @@ def allow_member(path: Path, index: int, allowance: float) -> None:
         if allowance != previous:
             member = membership.members[index]
             kit = _amend_kit(cluster, authority, "allow", member, allowance=allowance)
-            _store_amendments(cluster, kit.signed_amendments)
+            store_amendments(cluster, kit.signed_amendments)
 
 
 def restore_checkpoint(path: Path, round_number: int) -> None:
     """Continue the job from its checkpoint of `round_number`, and discard all later training."""
-    with _open_authority(path) as (cluster, authority):
+    with open_authority(path) as (cluster, authority):
         # A discarded checkpoint can have the round of another one.
         checkpoints = sorted(list_checkpoints(path), key=lambda item: not item.is_discarded)
         indexes = {checkpoint.round: checkpoint.index for checkpoint in checkpoints}
@@ -210,16 +231,13 @@ def restore_checkpoint(path: Path, round_number: int) -> None:
                 f"the job retains no checkpoint of round {round_number}; it has those of rounds "
                 f"{sorted(indexes)}"
             )
-        member = next(iter(cluster.membership.members.values()))
-        kit = _amend_kit(
-            cluster, authority, "restore", member, checkpoint_index=indexes[round_number]
-        )
-        _store_amendments(cluster, kit.signed_amendments)
+        kit = _amend_kit(cluster, authority, "restore", checkpoint_index=indexes[round_number])
+        store_amendments(cluster, kit.signed_amendments)
 
 
 def renew_certificates(path: Path, lifetime: timedelta = CERTIFICATE_LIFETIME) -> list[Path]:
     """Certify the keys of the members and the operator again, and return the members' files."""
-    with _open_authority(path) as (cluster, authority):
+    with open_authority(path) as (cluster, authority):
         directory = cluster.kit_directory
 
         def write_certificate(index: int | None, public_key: bytes) -> Path:
@@ -235,103 +253,18 @@ def renew_certificates(path: Path, lifetime: timedelta = CERTIFICATE_LIFETIME) -
         return [write_certificate(member.index, member.public_key) for member in members]
 
 
-def deliver_amendments(path: Path) -> list[int]:
-    """Return the workers that have confirmed that a quorum has logged all amendments.
-
-    The result is empty for a run without reachable workers, which read the amendments at start.
-    Raise GradmeshError if the change is pending, or has not reached the model or a worker's kit.
-    """
-    cluster, failures = open_cluster(path), []
-    if path_exists(cluster.kit_directory / AUTHORITY_KEY_FILE_NAME):
-        with _open_authority(path) as (cluster, _):
-            failures = _store_amendments(cluster, cluster.kit.signed_amendments)
-    indexes = send_amendments(cluster, path)
-    if failures:
-        summary = (
-            f"the change is stored, and workers {indexes} have logged it, but these copies of "
-            "workers' kits lack it. Before you use one, make it writable and run "
-            f"`gradmesh members deliver {path}`"
-        )
-        raise GradmeshError("\n".join([summary, *failures]))
-    return indexes
-
-
-@contextmanager
-def _open_authority(path: Path) -> Iterator[tuple[Cluster, Authority]]:
-    key_path = open_cluster(path).kit_directory / AUTHORITY_KEY_FILE_NAME
-    if not key_path.exists():
-        raise InputError(
-            f"{key_path} is missing; name the --output-directory of `gradmesh provision` or "
-            "`gradmesh train`, with the authority's key in it"
-        )
-    # NFS locks only files that are open for writing, and SMB forbids reads of a locked file.
-    with key_path.with_name(_LOCK_FILE_NAME).open("ab") as file:
-        with add_error_filename(Path(file.name)):
-            fcntl.flock(file, fcntl.LOCK_EX)
-        cluster = open_cluster(path)
-        if (signed_amendments := fetch_amendments(cluster)) != cluster.kit.signed_amendments:
-            _store_amendments(cluster, signed_amendments)
-            cluster = open_cluster(path)
-        yield cluster, Authority(cluster.kit.credentials.authority_pem, read_private_key(key_path))
-
-
-def _store_amendments(cluster: Cluster, signed_amendments: tuple[bytes, ...]) -> list[str]:
-    """The workers' kits get them too, because a lost machine is replaced from those.
-
-    Return the errors of those writes, which must not delay a revocation.
-    """
-    update_amendments(cluster.kit_directory, signed_amendments)
-    kit = dataclasses.replace(cluster.kit, signed_amendments=signed_amendments)
-    membership = kit.create_membership()
-    failures = []
-    for index in sorted(set(range(membership.index_count)) - membership.revoked_indexes):
-        directory = get_worker_kit_directory(cluster.kit_directory, index)
-        try:
-            if path_exists(directory):
-                update_amendments(directory, signed_amendments)
-        except (OSError, GradmeshError) as error:
-            failures.append(f"{directory}: {error}")
-    return failures
-
-
-def _find_worker(cluster: Cluster, index: int) -> Member:
-    membership = cluster.membership
-    if member := membership.members.get(index) or membership.former_members.get(index):
-        return member
-    raise InputError(f"the job has no worker {index}; use an index below {membership.index_count}")
-
-
 def _amend_kit(
     cluster: Cluster,
     authority: Authority,
     action: AmendmentAction,
-    member: Member,
+    member: Member | None = None,
     shard: ShardStatistics = UNKNOWN_SHARD,
     **fields: Any,
 ) -> Kit:
-    _check_job_is_unfinished(cluster, action)
-    if action == "update":
+    check_job_is_unfinished(cluster)
+    if member and action == "update":
         _warn_of_unchanged_weight(cluster.kit, member.index, shard.row_count)
-    version, digest = cluster.membership.version + 1, cluster.membership.compute_latest_digest()
-    amendment = Amendment(version, action, member, previous_digest=digest, **fields)
-    record = AmendmentRecord(
-        amendment=amendment,
-        row_count=shard.row_count,
-        shard_fingerprint=shard.fingerprint,
-        shard_location=shard.location,
-        row_digest=compute_row_digest(shard) if shard.row_count else "",
-    )
-    signed = sign_document(authority, record)
-    kit = dataclasses.replace(
-        cluster.kit, signed_amendments=(*cluster.kit.signed_amendments, signed)
-    )
-    # An amendment that cannot be decoded would damage the kit.
-    membership = kit.create_membership()
-    # A stolen key must be revocable even if that splits the job.
-    if action in ("add", "remove"):
-        with prefix_errors(f"cannot {action} worker {member.index}"):
-            check_connectivity(membership)
-    return kit
+    return sign_amendment(cluster.kit, authority, action, member, shard, **fields)
 
 
 def _warn_of_unchanged_weight(kit: Kit, index: int, row_count: int) -> None:
@@ -345,30 +278,11 @@ def _warn_of_unchanged_weight(kit: Kit, index: int, row_count: int) -> None:
         )
 
 
-def _check_job_is_unfinished(cluster: Cluster, action: AmendmentAction) -> None:
-    """A finished deployment accepts a revocation, because its workers still give out the model."""
-    if cluster.run is None:
-        answers = [] if action == "revoke" else cluster.query_members().answers
-        if 2 * sum(answer.status.state == "finished" for answer in answers) > len(answers):
-            raise InputError(
-                "the job has finished, so its model no longer changes; provision a new job"
-            )
-    elif (
-        state := read_newest_state(cluster.run, cluster.membership.members)
-    ) and state.committed.plan.is_final:
-        raise InputError(
-            f"{cluster.run.path} has finished, so its model no longer changes; change "
-            "data.shards, and train in a new output directory"
-        )
-
-
 def _create_member(cluster: Cluster, site: str | None, address: str | None) -> Member:
     membership = cluster.membership
-    names = list(membership.sites)
-    if site is None and len(names) == 1:
-        site = names[0]
-    if site is None or site not in names:
-        raise InputError(f"--site must name a site of the job; {suggest_name(site or '', names)}")
+    if site is None:
+        site = next(iter(membership.sites)) if len(membership.sites) == 1 else ""
+    cluster.check_site(site)
     if membership.index_count >= MAX_WORKER_COUNT:
         raise InputError(f"all {MAX_WORKER_COUNT} worker indexes are used; provision a new job")
     is_site_dialed = any(site in other.dials for other in membership.sites.values())

@@ -6,9 +6,11 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import dataclass, field
 from itertools import islice
+from typing import TypeVar
 
 import msgspec
 
+from gradmesh.protocol import StripeRequest
 from gradmesh.provisioning.kit import Kit
 from gradmesh.transport.control import query_worker
 from gradmesh.transport.errors import LinkError, LinkTimeoutError
@@ -26,6 +28,10 @@ _MAX_CONNECTION_COUNT = 256
 _TIMEOUT_SECONDS = 5.0
 # After the first answer, a paused or cut-off worker may delay the result by this much.
 _STRAGGLER_SECONDS = 0.5
+# A worker reads a stripe only after the checkpoint that it is writing.
+_STRIPE_TIMEOUT_SECONDS = 20.0
+
+Result = TypeVar("Result")
 
 
 @dataclass
@@ -73,10 +79,18 @@ def query_all_workers(kit: Kit, addresses: Mapping[int, Address], query: Query) 
     return result
 
 
-def _run_coroutine(coroutine: Coroutine[None, None, None]) -> None:
+def fetch_stripe(kit: Kit, index: int, address: Address, request: StripeRequest) -> bytes:
+    """Return nothing if the worker lacks the checkpoint. Raise LinkError if it does not answer."""
+    hello, payload = kit.manifest.create_hello(), msgspec.msgpack.encode(Query(stripe=request))
+    return _run_coroutine(
+        query_worker(address, index, kit.credentials, hello, payload, _STRIPE_TIMEOUT_SECONDS)
+    )
+
+
+def _run_coroutine(coroutine: Coroutine[None, None, Result]) -> Result:
     """The caller's thread may already have a running event loop, as in a notebook."""
     with ThreadPoolExecutor(1) as executor:
-        executor.submit(asyncio.run, coroutine).result()
+        return executor.submit(asyncio.run, coroutine).result()
 
 
 async def _query_batch(

@@ -11,7 +11,15 @@ from gradmesh.migration.context import JobContext
 from gradmesh.migration.state_directories import select_readable_store
 from gradmesh.migration.verification import attach_start_checkpoint, remove_forged_states
 from gradmesh.paths import path_exists
-from gradmesh.protocol import Checkpoint, Finding, Membership, Store, StoredState, read_stored_state
+from gradmesh.protocol import (
+    Checkpoint,
+    Finding,
+    Membership,
+    Store,
+    StoredState,
+    is_job_over,
+    read_stored_state,
+)
 from gradmesh.provisioning.kit import (
     CERTIFICATE_FILE_NAME,
     MANIFEST_FILE_NAME,
@@ -111,7 +119,9 @@ def read_findings(run: RunDirectory, indexes: Iterable[int]) -> tuple[Finding, .
     )
 
 
-def read_progress(directory: Path) -> WorkerProgress:
+def read_progress(directory: Path, membership: Membership | None = None) -> WorkerProgress:
+    """An amendment of `membership` may have extended the job since this worker finished."""
+
     def describe_progress(store: Store, state: StoredState) -> WorkerProgress:
         plan = state.committed.plan
         return WorkerProgress(
@@ -119,7 +129,8 @@ def read_progress(directory: Path) -> WorkerProgress:
             state.published_round,
             plan.get_cursor(state.hard_state.owner.index),
             state.contributions[-1].total.loss if state.contributions else 0.0,
-            find_final_checkpoint(store, state) is not None,
+            find_final_checkpoint(store, state) is not None
+            and (membership is None or is_job_over(state.committed.ledger, membership)),
         )
 
     return read_state_directory(directory, describe_progress) or WorkerProgress()

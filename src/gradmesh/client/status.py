@@ -20,6 +20,7 @@ from gradmesh.client.states import read_newest_state, read_progress
 from gradmesh.monitoring.quality import SiteQuality, compute_row_ages, summarize_sites
 from gradmesh.protocol import (
     MemberStatus,
+    Overrides,
     TermStatus,
     Verdict,
     WeightSummary,
@@ -64,11 +65,12 @@ class JobStatus(Struct, frozen=True, kw_only=True):
     position in the schedule while the job repeats rounds, and None otherwise. `has_lost_defense`
     is set while removals have left too few members for the defense. `expected_last_round`
     includes the repair that the present debts need. `has_pending_change` is set while no quorum has
-    logged an amendment of the kit.
+    logged an amendment of the kit. `settings` has the keys that the log has changed. Both numbers
+    of rounds are None until a continuous job is told to finish.
     """
 
     job_id: str
-    total_rounds: int
+    total_rounds: int | None
     audit: Verdict | None
     term: TermStatus | None = None
     quorum_size: int
@@ -81,6 +83,8 @@ class JobStatus(Struct, frozen=True, kw_only=True):
     rejected_files: tuple[WorkerRejections, ...] = ()
     quality: list[SiteQuality] = []
     has_validation_rows: bool = False
+    is_continuous: bool = False
+    settings: Overrides = {}
 
 
 def get_job_status(path: Path) -> JobStatus:
@@ -98,7 +102,8 @@ def get_job_status(path: Path) -> JobStatus:
     else:
         _add_published_rounds(workers, cluster, statuses)
     manifest = cluster.kit.manifest
-    members, expected_last_round = _read_accounts(cluster, view)
+    members, expected_last_round, overrides = _read_accounts(cluster, view)
+    training = manifest.job.apply_overrides(overrides).training
     for member in members:
         if worker := workers.get(member.index):
             worker.applied_weight, worker.debt = member.applied_weight, member.debt
@@ -111,15 +116,17 @@ def get_job_status(path: Path) -> JobStatus:
             workers[index].newest_row_age_seconds = age_seconds
     return JobStatus(
         job_id=manifest.job_id,
-        total_rounds=manifest.job.training.rounds,
+        total_rounds=training.last_round,
+        is_continuous=training.is_continuous,
+        settings=overrides,
         audit=view.audit.verdict if view else None,
         term=view.term if view else None,
         quorum_size=compute_quorum_size(len(workers)),
         workers=list(workers.values()),
         outdated_workers=list_outdated_workers(cluster, result.answers),
-        repeat_position=get_repeat_position(view) if view else None,
+        repeat_position=get_repeat_position(view) if view and not training.is_continuous else None,
         has_lost_defense=cluster.has_lost_defense(len(workers)),
-        expected_last_round=expected_last_round,
+        expected_last_round=training.last_round and expected_last_round,
         has_pending_change=view is not None
         and not view.final_digest
         and view.model_membership_version < cluster.membership.version,
@@ -166,17 +173,18 @@ def read_weight_summary(cluster: Cluster) -> WeightSummary:
 
 def _read_accounts(
     cluster: Cluster, view: WorkerStatus | None
-) -> tuple[Sequence[MemberStatus], int | None]:
-    """Return the members, unless no round is complete, and the expected last round."""
+) -> tuple[Sequence[MemberStatus], int | None, Overrides]:
+    """Return the members, unless no round is complete, the expected last round, and the changes."""
     if view:
         last_round = None if view.round is None else view.round + view.remaining_rounds
-        return view.members if view.audit.snapshot_index else (), last_round
+        return view.members if view.audit.snapshot_index else (), last_round, view.overrides
     assert cluster.run is not None
     state = read_newest_state(cluster.run, cluster.membership.members)
     if state is None or not state.head.plan.round:
-        return (), None
+        return (), None, {}
     members = list_member_statuses(state.head.ledger, cluster.membership)
-    return members, state.head.plan.round + state.head.ledger.remaining_rounds
+    ledger = state.head.ledger
+    return members, ledger.round + ledger.remaining_rounds, ledger.overrides
 
 
 def _summarize_view(cluster: Cluster, view: WorkerStatus | None) -> dict[int, WorkerSummary]:
@@ -242,13 +250,13 @@ def _merge_recovering_states(
 def _add_local_processes(
     workers: dict[int, WorkerSummary], cluster: Cluster, run: RunDirectory, *, has_view: bool
 ) -> None:
-    liveness_seconds = compute_local_timeout(cluster.kit.manifest.job.network, len(workers))
+    liveness_seconds = compute_local_timeout(cluster.job.network, len(workers))
     for index, worker in workers.items():
         worker.pid = run.process_table.find_pid(index)
         row = run.process_table.rows[index].copy()
         worker.round = int(row["round"])
         if worker.pid is None or not row["is_active"]:
-            progress = read_progress(run.get_state_directory(index))
+            progress = read_progress(run.get_state_directory(index), cluster.membership)
             worker.round, worker.loss = max(worker.round, progress.round), progress.loss or None
             idle_state: WorkerStateName = "stopped" if worker.pid is None else "recovering"
             worker.state = "finished" if progress.is_finished else idle_state

@@ -10,16 +10,17 @@ import msgspec
 
 from gradmesh.job import Job
 from gradmesh.migration.jobs import get_first_tables
-from gradmesh.provisioning.manifest import Manifest
+from gradmesh.provisioning.kit import Kit
 
 # These keys say where files are. The shards themselves are compared by content.
 _RELOCATABLE_KEYS = ("data.shards", "data.holdout")
 
 
 def describe_job_changes(
-    manifest: Manifest, first_document: dict[str, Any], job: Job, document: dict[str, Any]
+    kit: Kit, first_document: dict[str, Any], job: Job, document: dict[str, Any]
 ) -> Iterator[str]:
     """`first_document` is the file's content at the start of the run, and `document` gave `job`."""
+    manifest, overrides = kit.manifest, kit.create_membership().overrides
     run_values, values = _flatten_tables(manifest.job), _flatten_tables(job)
     first_tables = get_first_tables(first_document, manifest.gossip_job)
     first_values, given_before = map(_flatten_tables, first_tables)
@@ -30,6 +31,7 @@ def describe_job_changes(
         keys.add("training.early_stopping")
     for key in sorted(values.keys() & keys):
         is_unchanged = key in given and given[key] == first_values.get(key)
+        is_unchanged |= key in overrides and values[key] == overrides[key]
         if not (is_unchanged or values[key] == run_values.get(key) or key in _RELOCATABLE_KEYS):
             before = first_values[key] if key in given_before else run_values.get(key)
             yield f"{key} was {_format_value(before)} and is now {_format_value(values[key])}"

@@ -33,11 +33,12 @@ class RunStoppedError(GradmeshError):
 class RunProgress:
     """`round` is the highest published round, and `total_rounds` includes the repeated ones.
 
-    `loss` is the mean training loss of the workers that train.
+    `total_rounds` is None if only the log has it. `loss` is the mean training loss of the
+    workers that train.
     """
 
     round: int
-    total_rounds: int
+    total_rounds: int | None
     loss: float | None
     running_count: int
     worker_count: int
@@ -148,7 +149,7 @@ class Launcher:
                 send_signal(pid, signal.SIGCONT)
                 self._restarts[index] = _Restart(int(row["step_index"]))
             else:
-                progress = read_progress(self._run.get_state_directory(index))
+                progress = read_progress(self._run.get_state_directory(index), self._membership)
                 self._run.process_table.clear_row(index)
                 row["is_finished"], row["position"] = progress.is_finished, progress.position
                 row["round"] = max(row["round"], progress.round)
@@ -179,17 +180,19 @@ class Launcher:
         if self._run.process_table.header["is_stop_requested"]:
             self._processes.stop_workers(range(self._membership.index_count))
             progress = self._measure_progress()
+            total = f" of {progress.total_rounds}" if progress.total_rounds else ""
             raise RunStoppedError(
-                f"stopped at round {progress.round} of "
-                f"{progress.total_rounds}; the same command resumes the run"
+                f"stopped at round {progress.round}{total}; the same command resumes the run"
             )
 
     def _follow_amendments(self) -> None:
         amendments = self._membership.apply_amendments(read_amendments(self._run.kits_directory))
         for amendment in amendments:
-            self._listener.show_event(
-                f"membership: {amendment.action} worker {amendment.member.index}"
-            )
+            message = f"membership: {amendment.action} worker {amendment.member.index}"
+            if amendment.action in ("set", "finish", "restore"):
+                values = (f"{key}={value}" for key, value in amendment.overrides.items())
+                message = " ".join(["operator:", amendment.action, *values])
+            self._listener.show_event(message)
         if amendments:
             self._processes.stop_workers(self._membership.former_members)
 
@@ -234,7 +237,7 @@ class Launcher:
         finished = [index for index in honest_indexes if is_finished[index]]
         unfinished = [index for index in honest_indexes if not is_finished[index]]
         if len(finished) != self._finished_count:
-            network = self._job.network
+            network = self._job.apply_overrides(self._membership.overrides).network
             timeout = network.start_timeout_seconds + network.linger_seconds
             self._finished_count, self._finish_deadline = len(finished), time.monotonic() + timeout
         return bool(finished) and (
@@ -252,9 +255,12 @@ class Launcher:
         round_number, position = int(newest["round"]), int(newest["position"])
         # A removed worker may have published the highest round.
         self._max_round = max(self._max_round, round_number)
+        rounds = self._job.apply_overrides(self._membership.overrides).training.last_round
+        if any(amendment.action == "finish" for amendment in self._membership.amendments):
+            rounds = None
         return RunProgress(
             round=self._max_round,
-            total_rounds=self._max_round + self._job.training.rounds - position,
+            total_rounds=rounds and self._max_round + rounds - position,
             loss=statistics.fmean(losses) if losses else None,
             running_count=len(losses),
             worker_count=len(rows),

@@ -81,7 +81,7 @@ class ProcessFaultInjector(FaultInjector):
         self._plan = plan
         self._members = members
         self._run = run
-        self._total_rounds = job.training.rounds
+        self._total_rounds = job.training.horizon_rounds
         self._liveness_seconds = compute_local_timeout(job.network, len(members))
         self._directory = run.path / f"faults-{self.digest:016x}"
         self._rng = random.Random(job.training.seed)

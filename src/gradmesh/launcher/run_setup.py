@@ -102,14 +102,14 @@ def _check_run(job_path: Path, document: dict[str, Any], job: Job, run: RunDirec
         )
     shards = [shard for shard in shards if shard.resolve() not in added_targets]
     kit = load_kit(run.kits_directory)
-    manifest, signed_shards = kit.manifest, kit.get_signed_shards(with_former_members=True)
+    signed_shards = kit.get_signed_shards(with_former_members=True)
     former = {i: signed_shards.pop(i) for i in kit.create_membership().former_members}
     names = _assign_shards(run, previous, job_path, shards, former)
     expected = previous if names is None else _rename_shards(previous, names)
     shards = shards if names is None else [job_path.parent / name for name in names.values()]
     record = _create_record(job_path, previous.job_document, shards, expected.files)
     differences = [
-        *describe_job_changes(manifest, previous.job_document, job, document),
+        *describe_job_changes(kit, previous.job_document, job, document),
         *_compare_shards(_drop_moved_files(expected, record, added_shards.values()), record),
         *_compare_added_shards(signed_shards, added_shards),
     ]
@@ -123,8 +123,8 @@ def _check_run(job_path: Path, document: dict[str, Any], job: Job, run: RunDirec
         raise InputError(
             f"{job_path} differs from the job that {run.path} was started with: "
             f"{'; '.join(differences[:_MAX_LISTED_DIFFERENCES])}. Undo the change to resume, "
-            "accept a changed shard with `gradmesh members update`, or choose another output "
-            "directory."
+            "accept a changed shard with `gradmesh members update` or a changed setting with "
+            "`gradmesh set`, or choose another output directory."
         )
     all_names = dict(enumerate(previous.shards)) | (names or {})
     # Releases up to 0.4.0 also compare the files of former members, as after a downgrade.

@@ -93,6 +93,7 @@ def _create_worker_metrics(source: MetricSource) -> Iterator[Metric]:
     member = next((member for member in status.members if member.index == status.index), None)
     site, weight = (member.site, member.effective_weight) if member else ("", None)
     applied = get_applied_weights(status).get(status.index)
+    training = manifest.job.apply_overrides(status.overrides).training
     labels = {"worker": str(status.index), "site": site}
     yield InfoMetricFamily("gradmesh_worker", "The identity of this worker.", labels)
     states = {(state,): state == status.state for state in get_args(WorkerStateName)}
@@ -100,7 +101,7 @@ def _create_worker_metrics(source: MetricSource) -> Iterator[Metric]:
     for name, description, value in (
         ("round", "The durable round of this worker.", status.round),
         ("clock_round", "The cluster clock, as this worker sees it.", status.clock),
-        ("planned_rounds", "The job's training.rounds.", manifest.job.training.rounds),
+        ("planned_rounds", "The job's training.rounds.", training.last_round),
         ("training_loss", "The moving average of this worker's loss.", status.loss or None),
         ("effective_weight", "Below 1 if this worker's gradient is limited.", weight),
         ("applied_weight", "Below 1 if the model lacks some of this worker's data.", applied),

@@ -4,6 +4,8 @@ from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
 
+from gradmesh.protocol import CONTINUOUS_HORIZON_ROUNDS, MAX_ROUNDS
+
 OptimizerName = Literal["sgd", "momentum", "adam", "adamw", "soap"]
 ScheduleName = Literal["quadratic", "quartic", "linear", "cosine", "constant"]
 
@@ -20,7 +22,10 @@ class TrainingConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
     """The optimizer and its schedule.
 
     Attributes:
-        rounds: The number of optimizer steps.
+        mode: A "continuous" job has a constant rate until its last `decay_rounds`.
+        rounds: The number of optimizer steps. A continuous job starts with `MAX_ROUNDS`.
+        decay_rounds: The rounds after `gradmesh finish`. They also set the span of the moving
+            average, which stands in for that decay.
         batch_size: The rows in one minibatch.
         local_steps: The minibatches in the gradient of one round. None selects 2.
         lookahead_steps: The most minibatches that a worker adds to the gradients of sparse tables,
@@ -49,7 +54,9 @@ class TrainingConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
             the schedule. The default rate of "soap" has it.
     """
 
+    mode: Literal["fixed", "continuous"] = "fixed"
     rounds: PositiveInt = 2000
+    decay_rounds: Annotated[int, Meta(ge=1, le=1_000_000)] = 400
     batch_size: PositiveInt = 512
     local_steps: PositiveInt | None = None
     lookahead_steps: Annotated[int, Meta(ge=0)] = 0
@@ -69,6 +76,19 @@ class TrainingConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
     width_scaling: bool = False
     early_stopping: bool = False
     validation_fraction: Annotated[float, Meta(ge=0, le=0.5)] = 0.0
+
+    @property
+    def is_continuous(self) -> bool:
+        return self.mode == "continuous"
+
+    @property
+    def last_round(self) -> int | None:
+        return None if self.is_continuous and self.rounds == MAX_ROUNDS else self.rounds
+
+    @property
+    def horizon_rounds(self) -> int:
+        """The length on which the warm-up and the defaults depend."""
+        return CONTINUOUS_HORIZON_ROUNDS if self.is_continuous else self.rounds
 
     @property
     def min_local_steps(self) -> int:

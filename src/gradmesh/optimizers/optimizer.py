@@ -29,7 +29,7 @@ from gradmesh.optimizers.schedule import (
 from gradmesh.optimizers.soap import Soap, select_aspect_ratio, select_rotated_matrices
 from gradmesh.optimizers.tables import RowAdagrad
 from gradmesh.optimizers.vector_layout import select_dense_layout
-from gradmesh.protocol import LearnerState, Step
+from gradmesh.protocol import LearnerState, Overrides, Step, override_table
 
 _STEP_COUNT_BYTES = 8
 # In a model without matrices, the momentum of "soap" averages over at most this fraction of the
@@ -66,7 +66,7 @@ class Optimizer:
         ownership: RowOwnership | None = None,
         l2: float = 0.0,
     ) -> None:
-        self._config = config
+        self._config = self._initial_config = config
         self._parameters = parameters
         self._ownership = ownership
         self._dense_layout = select_dense_layout(layout)
@@ -103,12 +103,15 @@ class Optimizer:
     def get_parameters(self) -> FloatVector:
         return self._parameters
 
-    def get_rate(self, position: int) -> float:
-        """Return `Gradient.rate`: the learning rate at `position` as a fraction of the peak."""
-        return compute_schedule_factor(self._config, position)
+    def get_rate(self, position: int, overrides: Overrides | None = None) -> float:
+        """Return `Gradient.rate`: the learning rate as a fraction of the job's first peak."""
+        config = override_table(self._initial_config, "training", overrides or {})
+        ratio = get_peak_learning_rate(config) / get_peak_learning_rate(self._initial_config)
+        return ratio * compute_schedule_factor(config, position)
 
     @np.errstate(over="ignore", invalid="ignore")
     def apply_step(self, step: Step) -> None:
+        self._config = override_table(self._initial_config, "training", step.overrides)
         self._step_count += 1
         updates = self._collect_gradients(step)
         for name, values in updates.items():
@@ -220,7 +223,7 @@ class Optimizer:
             second_decay = 1 - (1 - second_decay) / _TABLE_HORIZON_FACTOR
         if config.width_scaling and scales.is_offset_table:
             # It moves the logit by its rate times the number of key columns, and must settle.
-            rate *= self.get_rate(position)
+            rate *= compute_schedule_factor(config, position)
         if config.width_scaling and name in self._matrix_names and not is_rotated:
             rate *= _UNROTATED_RATE_FACTOR
         first_decay = compute_unbiased_decay(momentum, self._step_count)
@@ -239,7 +242,7 @@ class Optimizer:
         config, scales = self._config, self._scales[name]
         forgetting_rate = (1 - config.beta2) / _TABLE_HORIZON_FACTOR
         rate = get_peak_learning_rate(config) * scales.row_rate_factor
-        rate *= math.sqrt(min(config.rounds, 1 / forgetting_rate))
+        rate *= math.sqrt(min(self._initial_config.rounds, 1 / forgetting_rate))
         decay = compute_decay_factor(config, position)
         rate *= min(1.0, decay / _ROW_DECAY_FRACTION) * (2 * decay if scales.is_offset_table else 1)
         fraction = _ROW_FLOOR_FRACTION / (1 + config.lookahead_steps / config.min_local_steps)

@@ -23,7 +23,7 @@ _MAX_SAMPLE_COUNT = 128
 
 def compute_default_soap_rate(config: TrainingConfig) -> float:
     factor = _AVERAGING_RATE_FACTOR if config.early_stopping else 1
-    rate = factor * _SOAP_RATE_AT_ONE_ROUND / math.sqrt(config.rounds)
+    rate = factor * _SOAP_RATE_AT_ONE_ROUND / math.sqrt(config.horizon_rounds)
     return min(_DEFAULT_LEARNING_RATES["soap"], rate)
 
 
@@ -38,21 +38,22 @@ def get_peak_learning_rate(config: TrainingConfig) -> float:
 
 def compute_schedule_factor(config: TrainingConfig, schedule_round: int) -> float:
     """Return the learning rate of `schedule_round` as a fraction of the peak."""
-    if config.schedule == "constant":
-        return 1.0
-    warmup = min(1.0, (schedule_round + 1) / (config.warmup_fraction * config.rounds + 1))
+    warmup_rounds = config.warmup_fraction * config.horizon_rounds * (config.schedule != "constant")
+    warmup = min(1.0, (schedule_round + 1) / (warmup_rounds + 1))
     return warmup * compute_decay_factor(config, schedule_round)
 
 
 def compute_decay_factor(config: TrainingConfig, schedule_round: int) -> float:
     """As `compute_schedule_factor`, without the warm-up."""
     remaining = max(0.0, 1 - schedule_round / config.rounds)
+    if config.is_continuous:
+        remaining = min(1.0, max(0, config.rounds - schedule_round) / config.decay_rounds)
     square, sine = remaining * remaining, _compute_sine(remaining * math.pi / 2)
     decays = {
         "quadratic": square,
         "quartic": square * square,
         "linear": remaining,
-        "constant": 1.0,
+        "constant": remaining if config.is_continuous else 1.0,
         "cosine": sine * sine,
     }
     return decays[config.schedule]

@@ -28,6 +28,7 @@ from gradmesh.protocol.progress.job_state import (
 from gradmesh.protocol.progress.ledger import Ledger, resume_ledger
 from gradmesh.protocol.progress.replica import replay_log
 from gradmesh.protocol.progress.schedule import sum_remaining_factors
+from gradmesh.protocol.progress.steering import ROUNDS_KEY, is_job_over
 from gradmesh.protocol.progress.stored_state import (
     StoredState,
     create_stored_state,
@@ -82,6 +83,7 @@ from gradmesh.protocol.wire.messages import (
     Message,
     Packet,
     Stripe,
+    StripeRequest,
     compute_max_packet_bytes,
     decode_packet,
     encode_packet,
@@ -98,13 +100,17 @@ from gradmesh.protocol.wire.records import (
     decode_record,
 )
 from gradmesh.protocol.wire.settings import (
+    CONTINUOUS_HORIZON_ROUNDS,
     MAX_ALLOWANCE,
+    MAX_ROUNDS,
     Counter,
     InfluenceConfig,
     NetworkConfig,
+    Overrides,
     ProtocolSettings,
     TensorProfile,
     TrackingConfig,
+    override_table,
 )
 from gradmesh.protocol.wire.signatures import SIGNATURE_SIZE, Signer, compute_digest
 from gradmesh.protocol.wire.status import (
@@ -123,11 +129,14 @@ from gradmesh.protocol.wire.status import (
 from gradmesh.protocol.wire.vectors import Vector
 
 __all__ = [
+    "CONTINUOUS_HORIZON_ROUNDS",
     "LIMITED_WEIGHT",
     "MAX_ALLOWANCE",
+    "MAX_ROUNDS",
     "MAX_WORKER_COUNT",
     "MEMBERS_PER_ATTACKER",
     "MIN_LARGE_SIZE",
+    "ROUNDS_KEY",
     "SIGNATURE_SIZE",
     "TERMS_PER_VERSION",
     "TICKS_PER_TIMEOUT",
@@ -167,6 +176,7 @@ __all__ = [
     "Message",
     "NetworkConfig",
     "Node",
+    "Overrides",
     "Owner",
     "Packet",
     "ProtocolSettings",
@@ -188,6 +198,7 @@ __all__ = [
     "StoredEntry",
     "StoredState",
     "Stripe",
+    "StripeRequest",
     "Table",
     "TableRows",
     "TensorProfile",
@@ -221,10 +232,12 @@ __all__ = [
     "encode_mask",
     "encode_packet",
     "is_input_conserved",
+    "is_job_over",
     "is_quorum_of",
     "list_checkpoint_statuses",
     "list_indexes",
     "list_member_statuses",
+    "override_table",
     "read_checkpoint",
     "read_entry",
     "read_stored_state",

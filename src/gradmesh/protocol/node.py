@@ -7,6 +7,8 @@ the driver performs the actions that `poll` returns. `now` is monotonic time in 
 import math
 from collections.abc import Iterable
 
+from msgspec.structs import replace
+
 from gradmesh.arrays import FloatVector
 from gradmesh.errors import InputError
 from gradmesh.protocol.consensus.certificates import Verifier
@@ -29,6 +31,7 @@ from gradmesh.protocol.progress.follower import Follower, StartVerifier
 from gradmesh.protocol.progress.job_log import JobLog
 from gradmesh.protocol.progress.job_state import JobState
 from gradmesh.protocol.progress.replica import Replica
+from gradmesh.protocol.progress.steering import is_job_over
 from gradmesh.protocol.progress.stored_state import StoredState
 from gradmesh.protocol.progress.training import Training
 from gradmesh.protocol.progress.voter import Voter
@@ -41,7 +44,7 @@ from gradmesh.protocol.roles import TermRoles
 from gradmesh.protocol.waiting import WaitReport
 from gradmesh.protocol.wire import messages
 from gradmesh.protocol.wire.actions import Action, Log
-from gradmesh.protocol.wire.entries import Header
+from gradmesh.protocol.wire.entries import TERMS_PER_VERSION, Header
 from gradmesh.protocol.wire.learning import Learner, LearnerState
 from gradmesh.protocol.wire.masks import decode_mask
 from gradmesh.protocol.wire.messages import Message, Packet, PeerState
@@ -76,7 +79,9 @@ class Node:
         verify_start: StartVerifier | None = None,
     ) -> None:
         self.index = index = state.hard_state.owner.index
-        self.settings, self.membership, network = settings, membership, settings.network
+        self._initial_settings, self.membership = settings, membership
+        self.settings = settings.apply_overrides(membership.overrides)
+        network = self.settings.network
         self._actions: list[Action] = []
         emit = self._emit = self._actions.append
         rosters = Rosters(membership, settings.seed, is_defended=settings.influence.enabled)
@@ -88,6 +93,7 @@ class Node:
         stripes = StripeExchange(links, max_bytes, incarnation)
         self._vectors = vectors = VectorExchange(links, self._log.head, stripes)
         self._files = files = CheckpointFiles(store, links, emit)
+        self.read_stripe = files.read_stripe
         self._follower = Follower(
             job_log, verifier, store, files, verify_start, emit, self._handle_head
         )
@@ -105,10 +111,11 @@ class Node:
         )
         self._training = Training(job_log, self.replica, self.contributor, self._timeouts, emit)
         self.waits = WaitReport(self.discovery, network.liveness_timeout_seconds)
+        self._gossip = Gossip(membership, self.election, self.notices, network.link_timeout_seconds)
         self._outbox = Outbox(
             links,
             self._log,
-            Gossip(membership, self.election, self.notices, network.link_timeout_seconds),
+            self._gossip,
             Replicator(self._log, store, links, vectors, files.digests, job_log.get_base, emit),
             vectors,
             self._checker,
@@ -192,13 +199,15 @@ class Node:
 
     def handle_amendments(self, signed_amendments: Iterable[bytes], now: float) -> None:
         """Apply an operator's amendments. Raise ValueError as `apply_amendments` does."""
-        membership = self.membership
+        membership, version = self.membership, self.membership.version
         try:
             membership.apply_amendments(signed_amendments)
         finally:
             if membership.version > len(self._committer.hard_state.amendments):
                 self._committer.update_state(amendments=tuple(membership.signed_amendments))
                 self._committer.request_sync()
+            if membership.version > version:
+                self._apply_overrides()
             if self.index in membership.revoked_indexes:
                 self.request_stop()
             self.election.update_term()
@@ -262,11 +271,27 @@ class Node:
         self._actions.clear()
         return actions
 
+    def _apply_overrides(self) -> None:
+        """Timeouts change with the amendment's term, because wrong ones could prevent its entry."""
+        self.settings = self._initial_settings.apply_overrides(self.membership.overrides)
+        network = self.settings.network
+        self._timeouts.network = self._rejoin.network = self.completion.network = network
+        self.links.timeout_seconds = self._gossip.timeout_seconds = network.link_timeout_seconds
+        self.election.max_delay_seconds = network.link_timeout_seconds
+        self.waits.timeout_seconds = network.liveness_timeout_seconds
+        if not self._is_over:
+            self.completion.discard_result()
+            self.waits.state = replace(self.waits.state, finished=b"")
+
+    @property
+    def _is_over(self) -> bool:
+        return is_job_over(self.committed_state.ledger, self.membership)
+
     @property
     def _is_final(self) -> bool:
         """A later term can replace the entry that proves the end, and then needs votes again."""
         header = self.state.header
-        return self.committed_state.plan.is_final and (header is None or header.commits_parent)
+        return self._is_over and (header is None or header.commits_parent)
 
     @property
     def _subtree(self) -> Subtree:
@@ -313,7 +338,10 @@ class Node:
                 self._vectors.stripes.receive_message(link, message, now)
             case PeerState():
                 link.state = message
-                self.completion.finished_mask |= decode_mask(message.finished) & ~(1 << self.index)
+                # An amendment that the sender lacks may have extended the job.
+                if message.term // TERMS_PER_VERSION >= self.membership.version:
+                    others_mask = decode_mask(message.finished) & ~(1 << self.index)
+                    self.completion.finished_mask |= others_mask
             case messages.Amendments():
                 self.handle_amendments(message.signed_amendments, now)
             case messages.TermCertificate():
@@ -512,12 +540,12 @@ class Node:
             self._follower.poll(sources, training.will_save_checkpoint, now)
         is_fetching_base = self._follower.is_fetching_base
         training.poll(self.roles.inbox.context, router, now, is_fetching_base=is_fetching_base)
-        if self.committed_state.plan.is_final and (self.replica.is_current or training.is_stalled):
+        if self._is_over and (self.replica.is_current or training.is_stalled):
             self.completion.read_result()
 
     def _poll_roles(self, now: float) -> None:
         roles, context, network = self.roles, self.roles.inbox.context, self.settings.network
-        if self.committed_state.plan.is_final:
+        if self._is_over:
             self._is_stopping = self.completion.may_exit(context.roster, self.links, now)
             if self._is_final:
                 return

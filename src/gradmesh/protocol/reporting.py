@@ -59,6 +59,7 @@ def create_status(node: Node) -> WorkerStatus:
         remaining_rounds=state.ledger.remaining_rounds
         + max(0, state.plan.round - node.job_log.durable_round),
         checkpoints=checkpoints,
+        overrides=committed.ledger.overrides,
         failed_restore_version=committed.ledger.failed_restore_version,
     )
 

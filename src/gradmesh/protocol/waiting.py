@@ -19,7 +19,7 @@ class WaitReport:
 
     def __init__(self, discovery: Discovery, timeout_seconds: float) -> None:
         self._discovery = discovery
-        self._timeout_seconds = timeout_seconds
+        self.timeout_seconds = timeout_seconds
         self._slow_times: dict[int, float] = {}
         self.state = PeerState(0)
         self.is_waiting = False
@@ -66,5 +66,5 @@ class WaitReport:
         )
         times = self._slow_times | dict.fromkeys(list_indexes(decode_mask(self.state.slow)), now)
         self._slow_times = {
-            i: time for i, time in times.items() if now < time + self._timeout_seconds
+            i: time for i, time in times.items() if now < time + self.timeout_seconds
         }

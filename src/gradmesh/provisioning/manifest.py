@@ -47,6 +47,7 @@ class Manifest(Struct, frozen=True, kw_only=True):
         owned_buckets: The result of `find_owned_buckets`, for a built-in model.
         has_buffers: Whether the model is a PyTorch module with floating-point buffers.
         row_identity: It selects the validation rows. Manifests of 0.5.0 and earlier have none.
+        fixed_keys: The keys whose change a factory's own optimizer or scheduler would not follow.
         gossip_job: The tables from which `job` was converted, if an earlier release signed them.
     """
 
@@ -70,6 +71,7 @@ class Manifest(Struct, frozen=True, kw_only=True):
     owned_buckets: tuple[bytes, ...] = ()
     has_buffers: bool = False
     row_identity: RowIdentity | None = None
+    fixed_keys: tuple[str, ...] = ()
     gossip_job: dict[str, Any] | None = None
 
     def create_protocol_settings(self) -> ProtocolSettings:
@@ -145,7 +147,7 @@ class Manifest(Struct, frozen=True, kw_only=True):
 
 
 class AmendmentRecord(Struct, frozen=True, kw_only=True):
-    """What the authority signs for a membership change. "add" and "update" describe a shard."""
+    """What the authority signs for a change. "add" and "update" describe a shard."""
 
     format_version: Literal[1] = 1
     amendment: Amendment

@@ -156,6 +156,8 @@ def check_job(
         manifest = replace(manifest, owned_buckets=find_owned_buckets(shards, job.data, encoding))
     elif job.training.early_stopping:
         manifest = replace(manifest, loss_scale=measure_loss_scale(trainer, encoding))
+    if list_fixed_keys := getattr(trainer, "list_fixed_keys", None):
+        manifest = replace(manifest, fixed_keys=list_fixed_keys(training))
     manifest = add_profiles(manifest, shards, layout)
     if statistics_directory is None and job.data.holdout is not None:
         with prefix_errors(f"{job_path}: data.holdout"):

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from gradmesh.arrays import FloatVector
 from gradmesh.client.report import JobReport, create_report, evaluate_holdout
+from gradmesh.errors import InputError
 from gradmesh.protocol import Finding, Learner
 from gradmesh.provisioning.preflight import check_job
 from gradmesh.simulation.fault_file import load_fault_plan
@@ -21,6 +22,11 @@ def simulate_job(job_path: Path, faults_path: Path | None = None, seed: int = 0)
     plan = check_job(job_path)
     manifest = replace(plan.manifest, runs_all_rounds=faults_path is not None)
     job = manifest.job
+    if job.training.is_continuous:
+        raise InputError(
+            f"{job_path}: a simulation of a continuous job would never end; replace training.mode "
+            "with training.rounds"
+        )
     faults = (
         FaultPlan() if faults_path is None else load_fault_plan(faults_path, job, manifest.members)
     )

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from gradmesh.arrays import FloatVector
 from gradmesh.optimizers import Optimizer
-from gradmesh.optimizers.schedule import sample_schedule_factors
+from gradmesh.optimizers.schedule import get_peak_learning_rate, sample_schedule_factors
 from gradmesh.protocol import (
     Gradient,
     GradientTask,
@@ -61,7 +61,7 @@ class QuadraticLearner(Optimizer):
             values,
             loss,
             task.step_index + task.step_count,
-            rate=self.get_rate(task.position),
+            rate=self.get_rate(task.position, task.overrides),
             validation=Validation(loss + overfit) if task.needs_validation else None,
             tables=() if values is None or not self._tables else self._sample_rows(task),
         )
@@ -117,5 +117,11 @@ def create_weight_test(
         return QuadraticLearner(config, len(centers), center, best_position, tables)
 
     model = np.zeros(len(centers) + sum(t.row_count * t.width for t in tables), np.float32)
-    settings = replace(settings, rate_factors=sample_schedule_factors(config))
+    settings = replace(
+        settings,
+        rate_factors=sample_schedule_factors(config),
+        learning_rate=get_peak_learning_rate(config),
+        is_continuous=config.is_continuous,
+        decay_rounds=config.decay_rounds,
+    )
     return Scenario(settings, sites, members, model, create_learner, **options)

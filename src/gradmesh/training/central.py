@@ -37,7 +37,9 @@ def train_centrally(
     minibatch from every source, and it reads at least as many as a worker of the job.
     """
     weights = [1.0] * len(batch_sources) if objective_weights is None else objective_weights
-    step_count = max(training_config.rounds * training_config.min_local_steps, _MINIMUM_STEP_COUNT)
+    step_count = max(
+        training_config.horizon_rounds * training_config.min_local_steps, _MINIMUM_STEP_COUNT
+    )
     is_logistic = isinstance(trainer, LogisticTrainer)
     config = TrainingConfig(
         rounds=step_count,

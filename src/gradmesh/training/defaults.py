@@ -13,6 +13,7 @@ from gradmesh.optimizers.schedule import (
     compute_default_soap_rate,
     get_peak_learning_rate,
 )
+from gradmesh.protocol import MAX_ROUNDS
 from gradmesh.training.config import TrainingConfig
 
 # A round and a job should have this many rows of the rarer label, within the two limits below.
@@ -45,9 +46,10 @@ def resolve_training_defaults(
 
     config = set_defaults(
         local_steps=config.min_local_steps,
-        early_stopping="rounds" not in given_keys,
+        early_stopping="rounds" not in given_keys and not config.is_continuous,
+        rounds=MAX_ROUNDS if config.is_continuous else config.rounds,
         # A long job has a low rate. Its rare keys need the lower floor of a longer average.
-        beta2=min(max(0.99, 1 - 10 / config.rounds), 0.999),
+        beta2=min(max(0.99, 1 - 10 / config.horizon_rounds), 0.999),
     )
     max_rate = get_peak_learning_rate(config)
     config = set_defaults(
@@ -76,10 +78,12 @@ def resolve_local_steps(
     if "local_steps" in given_keys or "batch_size" in given_keys:
         return config
     step_row_count = config.batch_size * _count_effective_workers(row_counts, weighting)
-    rare_row_count = max(_RARE_LABEL_ROWS_PER_ROUND, _RARE_LABEL_ROWS_PER_JOB / config.rounds)
+    rare_row_count = max(
+        _RARE_LABEL_ROWS_PER_ROUND, _RARE_LABEL_ROWS_PER_JOB / config.horizon_rounds
+    )
     local_steps = min(
         rare_row_count / (min(positive_rate, 1 - positive_rate) * step_row_count),
-        _MAX_EPOCH_COUNT * max(row_counts) / (config.rounds * config.batch_size),
+        _MAX_EPOCH_COUNT * max(row_counts) / (config.horizon_rounds * config.batch_size),
         _MAX_LOCAL_STEPS,
     )
     return replace(config, local_steps=max(config.min_local_steps, math.ceil(local_steps)))
@@ -91,7 +95,7 @@ def resolve_lookahead_steps(
     """Let the lookahead read only rows that every shard has to spare, since tables overfit."""
     if "lookahead_steps" in given_keys or config.optimizer != "soap":
         return config
-    step_count = min(filter(None, row_counts)) // (config.rounds * config.batch_size)
+    step_count = min(filter(None, row_counts)) // (config.horizon_rounds * config.batch_size)
     local_steps = config.min_local_steps
     spare_count = min(step_count - local_steps, _MAX_LOOKAHEAD_RATIO * local_steps)
     return replace(config, lookahead_steps=max(0, spare_count))

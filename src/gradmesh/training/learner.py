@@ -17,12 +17,15 @@ from gradmesh.protocol import (
     Learner,
     LearnerState,
     ReferenceModel,
+    Step,
     Validation,
 )
+from gradmesh.training.batch_resizer import BatchResizer
 from gradmesh.training.built_in import BuiltInTrainer
 from gradmesh.training.config import TrainingConfig
 from gradmesh.training.layout import ParameterLayout
 from gradmesh.training.lookahead import LookaheadLearner
+from gradmesh.training.moving_average import AveragingLearner
 from gradmesh.training.time_limit import TimeLimit
 from gradmesh.training.trainer import Trainer
 from gradmesh.training.trainer_checks import compute_checked_gradient
@@ -73,7 +76,8 @@ def create_learner(
         has_sparse_tables: False for a manifest without any, as that of an earlier release.
     """
     split = cast(Split, batch_source) if training_config.validation_fraction else None
-    source = _RelabelingSource(batch_source)
+    resizer = BatchResizer(batch_source, training_config.batch_size)
+    source = _RelabelingSource(resizer)
     if isinstance(trainer, LearnerProvider):
         learner = trainer.create_learner(
             source, objective_weight, training_config, has_sparse_tables
@@ -85,10 +89,10 @@ def create_learner(
     if initial_parameters is not None:
         learner.load_state(LearnerState(initial_parameters))
     validator = _Validator(trainer, split, training_config.batch_size) if split else None
-    learner = _ShardLearner(learner, source, validator)
-    return (
-        LookaheadLearner(learner, training_config) if training_config.lookahead_steps else learner
-    )
+    learner = _ShardLearner(learner, source, resizer, validator)
+    if training_config.lookahead_steps:
+        learner = LookaheadLearner(learner, training_config)
+    return AveragingLearner(learner, training_config) if training_config.is_continuous else learner
 
 
 class _RelabelingSource:
@@ -139,18 +143,27 @@ class _Validator:
 
 
 class _ShardLearner(LearnerWrapper):
-    """Implements `GradientTask.has_zero_labels` and `needs_validation` for another learner."""
+    """Implements `has_zero_labels`, `needs_validation` and a changed batch size for a learner."""
 
     def __init__(
-        self, learner: Learner, source: _RelabelingSource, validator: _Validator | None
+        self,
+        learner: Learner,
+        source: _RelabelingSource,
+        resizer: BatchResizer,
+        validator: _Validator | None,
     ) -> None:
         super().__init__(learner)
         self._source = source
+        self._resizer = resizer
         self._validator = validator
+
+    def apply_step(self, step: Step) -> None:
+        self._resizer.start_reading(step)
+        super().apply_step(step)
 
     def compute_gradient(self, task: GradientTask) -> Gradient:
         self._source.has_zero_labels = task.has_zero_labels
-        gradient = self._learner.compute_gradient(task)
+        gradient = self._resizer.compute_gradient(self._learner, task)
         if not (task.needs_validation and self._validator):
             return gradient
         validation = self._validator.validate_model(self.get_parameters(), task.reference)
@@ -185,7 +198,7 @@ class _MinibatchLearner(Optimizer):
     @np.errstate(over="ignore", invalid="ignore")
     def compute_gradient(self, task: GradientTask) -> Gradient:
         model, limit, trainer = self.get_parameters(), self._time_limit, self._trainer
-        batches, rate = limit.read_batches(task), self.get_rate(task.position)
+        batches, rate = limit.read_batches(task), self.get_rate(task.position, task.overrides)
         if not batches:
             return Gradient(None, 0.0, limit.finish_task(), self._weight, rate)
         timely = limit.iterate_batches(batches)

@@ -34,7 +34,8 @@ class LookaheadLearner(LearnerWrapper):
         self._part_size = max(1, int(_PART_FRACTION * config.min_local_steps))
         self._start_index: int | None = None
         self._sums: Sequence[TableRows] = ()
-        self._count = self._step_count = self._position = 0
+        self._count = self._step_count = 0
+        self._task = GradientTask(0, 0, 0)
 
     def compute_gradient(self, task: GradientTask) -> Gradient:
         if task.has_zero_labels:
@@ -45,7 +46,8 @@ class LookaheadLearner(LearnerWrapper):
         gradient = self._learner.compute_gradient(replace(task, step_index=task.step_index + count))
         if gradient.values is None or not (count or any(len(t.indexes) for t in gradient.tables)):
             return gradient
-        self._start_index, self._position = gradient.next_step_index, task.position
+        self._start_index = gradient.next_step_index
+        self._task = GradientTask(0, 0, task.position, is_lookahead=True, overrides=task.overrides)
         if count:
             total_count = gradient.next_step_index - task.step_index
             tables = add_tables(sums, gradient.tables, total_count - count)
@@ -69,12 +71,11 @@ class LookaheadLearner(LearnerWrapper):
         if self._start_index is None or self._step_count:
             return False
         size = min(self._part_size, self._max_count - self._count)
-        task = GradientTask(
-            self._start_index + self._count, size, self._position, is_lookahead=True
-        )
+        task = replace(self._task, step_index=self._start_index + self._count, step_count=size)
         gradient = self._learner.compute_gradient(task)
         if gradient.values is None:
             return False
+        size = gradient.next_step_index - task.step_index
         self._sums, self._count = add_tables(self._sums, gradient.tables, size), self._count + size
         return self._count < self._max_count
 

@@ -28,7 +28,7 @@ def resolve_l2(
     row_count, epoch_count = encoding.effective_row_count, 1.0
     if not training.early_stopping:
         round_row_count = worker_count * training.min_local_steps * training.batch_size
-        epoch_count = max(1.0, training.rounds * round_row_count / row_count)
+        epoch_count = max(1.0, training.horizon_rounds * round_row_count / row_count)
     built_in = replace(model, kind="mlp") if model.factory else model
     max_l2 = built_in.compute_l2(encoding.positive_rate, row_count)
     return replace(model, l2=min(max_l2, _PRIOR_PRECISION * epoch_count**0.5 / row_count))

@@ -66,7 +66,9 @@ class Handler(Protocol):
     def is_authorized(self, peer: int) -> bool:
         """Asked at each handshake. After a revocation, call `Endpoint.disconnect`."""
 
-    def handle_control(self, identity: Identity, payload: bytes) -> bytes: ...
+    def handle_control(
+        self, identity: Identity, payload: bytes
+    ) -> bytes | asyncio.Future[bytes]: ...
 
 
 def raise_descriptor_limit() -> None:
@@ -306,10 +308,12 @@ class Endpoint:
     async def _serve_control(self, connection: Connection, identity: Identity) -> None:
         def answer_query(payload: Buffer) -> None:
             # `disconnect` does not reach control connections, so revocation is checked each time.
-            if self._handshake.is_member(identity):
-                connection.send_frame(self._handler.handle_control(identity, bytes(payload)))
-            else:
+            if not self._handshake.is_member(identity):
                 connection.close()
+            elif isinstance(reply := self._handler.handle_control(identity, bytes(payload)), bytes):
+                connection.send_frame(reply)
+            else:
+                reply.add_done_callback(lambda future: connection.send_frame(future.result()))
 
         connection.max_frame_bytes = MAX_CONTROL_FRAME_BYTES
         await connection.serve(answer_query, self._limits.idle_seconds)

@@ -1,5 +1,6 @@
 """Drives a `Node` with real sockets, files and time."""
 
+import asyncio
 import time
 from collections import deque
 from collections.abc import Callable
@@ -13,6 +14,7 @@ from gradmesh.protocol import (
     Compute,
     QueueName,
     Send,
+    StripeRequest,
     WorkerStatus,
     create_status,
     decode_packet,
@@ -77,6 +79,14 @@ class WorkerDriver(EndpointDriver):
         self._node.handle_amendments(signed_amendments, self._read_time())
         self._advance_core()
 
+    def read_stripe(self, request: StripeRequest) -> asyncio.Future[bytes]:
+        future: asyncio.Future[bytes] = self._loop.create_future()
+        self._node.read_stripe(
+            request, lambda data, _: future.set_result(bytes(data or b"")), self._read_time()
+        )
+        self._advance_core()
+        return future
+
     def handle_request(self, peer: int, payload: Buffer) -> None:
         self._receive_packet(peer, payload, is_dialed=False)
 
@@ -100,7 +110,7 @@ class WorkerDriver(EndpointDriver):
         self._node.handle_link_failure(peer, False, self._read_time())
         self._advance_core()
 
-    def handle_control(self, identity: Identity, payload: bytes) -> bytes:
+    def handle_control(self, identity: Identity, payload: bytes) -> bytes | asyncio.Future[bytes]:
         if self._outcome.done():
             return b""
         return answer_query(self, identity, payload)
@@ -141,7 +151,9 @@ class WorkerDriver(EndpointDriver):
             else:
                 self._write_event(action)
         self._disconnect_revoked_peers()
-        if node.is_finished and self.result is None:
+        if not node.is_finished:
+            self.result = None
+        elif self.result is None:
             self._save_result()
         if (progress := (node.reported_round, node.is_finished)) != self._reported_progress:
             self._reported_progress = progress

@@ -8,7 +8,7 @@ from collections.abc import Callable
 from typing import Any
 
 from gradmesh.errors import InputError
-from gradmesh.protocol import WorkerStatus
+from gradmesh.protocol import StripeRequest, WorkerStatus
 from gradmesh.provisioning.kit import AMENDMENTS_FILE_NAME, read_amendments
 from gradmesh.transport.endpoint import Endpoint, Limits, raise_descriptor_limit
 from gradmesh.transport.handshake import Address
@@ -46,7 +46,9 @@ class EndpointDriver(ABC):
     def create_endpoint(self, create: Callable[..., Endpoint] = Endpoint) -> Endpoint:
         kit, max_bytes = self.components.kit, self.components.max_message_bytes
         hello = kit.manifest.create_hello()
-        limits = Limits().extend_timeouts(kit.manifest.job.network.liveness_timeout_seconds)
+        limits = Limits().extend_timeouts(
+            self.components.node.settings.network.liveness_timeout_seconds
+        )
         return create(self.components.index, kit.credentials, hello, max_bytes, self, limits)
 
     async def run(self) -> None:
@@ -76,6 +78,10 @@ class EndpointDriver(ABC):
 
     @abstractmethod
     def apply_amendments(self, signed_amendments: tuple[bytes, ...]) -> None: ...
+
+    @abstractmethod
+    def read_stripe(self, request: StripeRequest) -> asyncio.Future[bytes]:
+        """The result is empty if the worker lacks that checkpoint."""
 
     def get_address(self, peer: int) -> Address | None:
         membership = self.components.membership
@@ -149,7 +155,7 @@ class EndpointDriver(ABC):
             self._timer.cancel()
         self._timer_deadline = deadline
         # `status` takes a local worker without a recent timer or commit for unreachable.
-        max_delay = self.components.kit.manifest.job.network.liveness_timeout_seconds / 2
+        max_delay = self.components.node.settings.network.link_timeout_seconds
         delay = min((deadline - now) * self.components.clock.dilation, max_delay)
         delay = max(delay, _MIN_TIMER_SECONDS)
         self._timer = self._loop.call_later(delay, self._expire_timer)

@@ -17,11 +17,12 @@ MODEL_FILE_NAME = "model.safetensors"
 def save_trained_model(
     path: Path, manifest: Manifest, trained: TrainedModel, trainer: Trainer | None = None
 ) -> None:
-    """The metadata values other than `job_id` are JSON."""
+    """The metadata values other than `job_id` and `audit` are JSON."""
     fields = {
         "round": trained.round,
         "position": trained.position,
         "is_final": trained.is_finished,
+        "is_averaged": trained.is_averaged,
         "missing_workers": trained.missing_workers,
         "applied_weights": {i: round(weight, 4) for i, weight in trained.applied_weights.items()},
         "clipped_workers": tuple(trained.clipped_workers),
@@ -31,6 +32,6 @@ def save_trained_model(
     if trained.has_unverified_weights:
         fields["has_unverified_weights"] = True
     metadata = {key: msgspec.json.encode(value).decode() for key, value in fields.items()}
-    metadata["job_id"] = manifest.job_id
+    metadata |= {"job_id": manifest.job_id, "audit": trained.audit}
     save = save_onnx_model if is_onnx_path(path) else partial(save_model, trainer=trainer)
     save(path, trained.model, manifest.job.model, manifest.encoding, metadata)

@@ -11,6 +11,8 @@ from gradmesh.protocol import (
     Membership,
     Store,
     StoredState,
+    Verdict,
+    is_job_over,
     read_checkpoint,
     summarize_weights,
 )
@@ -38,6 +40,8 @@ class TrainedModel(Struct, frozen=True):
         removed_workers: The last round of each former member whose training is in the model.
         has_unverified_weights: Whether an earlier release may have hidden an absence.
         added_workers: The first round of each added member that earlier steps lack.
+        audit: The online audit of all its steps. "incomplete" if it lacks workers or files.
+        is_averaged: Whether it is the moving average of a continuous job.
     """
 
     model: FloatVector
@@ -50,11 +54,23 @@ class TrainedModel(Struct, frozen=True):
     removed_workers: Mapping[int, int] = {}
     has_unverified_weights: bool = False
     added_workers: Mapping[int, int] = {}
+    audit: Verdict = "incomplete"
+    is_averaged: bool = False
 
 
 def describe_model(model: FloatVector, state: JobState, membership: Membership) -> TrainedModel:
-    plan, summary = state.plan, summarize_weights(state.ledger, membership)
-    return TrainedModel(model, plan.round, state.ledger.model_position, plan.is_final, *summary)
+    ledger, summary = state.ledger, summarize_weights(state.ledger, membership)
+    rejected_counts = ledger.workers["rejected_file_count"][ledger.workers["is_member"]]
+    is_incomplete = (
+        summary.missing_workers or rejected_counts.any() or state.clip_state.list_disputed_workers()
+    )
+    audit: Verdict = (
+        "failed" if ledger.failed_index else "incomplete" if is_incomplete else "passed"
+    )
+    is_finished = is_job_over(ledger, membership)
+    return TrainedModel(
+        model, ledger.round, ledger.model_position, is_finished, *summary, audit=audit
+    )
 
 
 def find_final_checkpoint(store: Store, state: StoredState) -> CheckpointId | None:

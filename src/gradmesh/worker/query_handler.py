@@ -1,5 +1,6 @@
 """The control queries that commands send to a running worker, and its answers."""
 
+import asyncio
 from collections.abc import Iterable
 from datetime import datetime
 from importlib.metadata import version
@@ -11,7 +12,7 @@ from msgspec import Struct
 from gradmesh.decoding import create_checked_decoder
 from gradmesh.monitoring.history import History
 from gradmesh.monitoring.quality import WorkerReport
-from gradmesh.protocol import WorkerStatus, compute_digest
+from gradmesh.protocol import StripeRequest, WorkerStatus, compute_digest
 from gradmesh.transport.certificates import Identity
 from gradmesh.worker.endpoint_driver import EndpointDriver
 
@@ -24,13 +25,15 @@ class Query(Struct, frozen=True):
 
     A worker obeys `is_stop_request` only from the operator's kit and from its own. With an
     `attachment`, the status omits the members, because many workers are asked. The answer repeats
-    `padding`, which tests a link with full-sized packets.
+    `padding`, which tests a link with full-sized packets. The reply to `stripe` is no `Answer`, but
+    that part of a checkpoint, or nothing.
     """
 
     signed_amendments: tuple[bytes, ...] = ()
     is_stop_request: bool = False
     attachment: Literal["history", "amendments", "none"] | None = None
     padding: bytes = b""
+    stripe: StripeRequest | None = None
 
 
 class Answer(Struct, frozen=True):
@@ -55,9 +58,13 @@ def compute_amendment_digests(signed_amendments: Iterable[bytes]) -> bytes:
     return b"".join(map(compute_digest, signed_amendments))
 
 
-def answer_query(driver: EndpointDriver, identity: Identity, payload: bytes) -> bytes:
+def answer_query(
+    driver: EndpointDriver, identity: Identity, payload: bytes
+) -> bytes | asyncio.Future[bytes]:
     """Return the encoded `Answer`. Its round counts as published."""
     query, recorder = _apply_query(driver, identity, payload), driver.components.history_recorder
+    if query.stripe:
+        return driver.read_stripe(query.stripe)
     status, amendments = driver.get_status(), driver.components.node.durable_amendments
     answer = Answer(
         msgspec.structs.replace(status, members=()) if query.attachment else status,

@@ -5,9 +5,12 @@ from typing import Literal
 
 from msgspec import Struct
 
+from gradmesh.protocol.wire.settings import Overrides
 from gradmesh.protocol.wire.signatures import compute_digest
 
-AmendmentAction = Literal["add", "remove", "revoke", "allow", "waive", "update", "restore"]
+AmendmentAction = Literal[
+    "add", "remove", "revoke", "allow", "waive", "update", "restore", "set", "finish"
+]
 
 
 class Site(Struct, frozen=True):
@@ -37,17 +40,19 @@ class Member(Struct, frozen=True):
 
 
 class Amendment(Struct, frozen=True):
-    """A membership change. Versions count from 1, and indexes are never reused.
+    """A change of members or settings. Versions count from 1, and indexes are never reused.
 
     A removed worker is told to exit. A revoked worker's connections are refused as well.
-    "allow" replaces the member's influence allowance with `allowance`. "waive" and "restore" change
-    no member. Neither does "update", whose signed record describes the member's shard anew.
+    "allow" replaces the member's influence allowance with `allowance`. "waive", "restore", "set"
+    and "finish" change no member. Neither does "update", whose signed record describes the member's
+    shard anew.
 
     Attributes:
         waived_indexes: The job's next version may lack the rounds that only these workers have.
         previous_digest: That of the previous signed amendment, or empty if it is unknown.
         checkpoint_index: The entry whose checkpoint a "restore" continues from.
         predecessor_index: The former member whose shard, and so whose debt, an added one takes.
+        overrides: The new values of a "set" or a "finish".
     """
 
     version: int
@@ -58,6 +63,7 @@ class Amendment(Struct, frozen=True):
     previous_digest: bytes = b""
     checkpoint_index: int = 0
     predecessor_index: int | None = None
+    overrides: Overrides = {}
 
 
 class AmendmentConflictError(ValueError):
@@ -86,6 +92,7 @@ class Membership:
         self.objective_weights: dict[int, float] = {}
         # Whether a worker has rows, if the manifest or its amendment says so.
         self.has_rows: dict[int, bool] = {}
+        self.overrides: Overrides = {}
         self.signed_amendments: list[bytes] = []
         self.amendments: list[Amendment] = []
         self._verify_amendment = verify_amendment
@@ -127,6 +134,7 @@ class Membership:
                 self.former_members[index] = self.members.pop(index, amendment.member)
             if amendment.action == "revoke":
                 self.revoked_indexes.add(index)
+            self.overrides = self.overrides | amendment.overrides
             self.signed_amendments.append(signed)
             self.amendments.append(amendment)
             self._history.append((tuple(self.members.values()), dict(self.allowances)))

@@ -38,7 +38,7 @@ class Election:
         self._index = index
         self._incarnation = incarnation
         self._verifier = verifier
-        self._max_delay_seconds = max_delay_seconds
+        self.max_delay_seconds = max_delay_seconds
         self.failed_term_count = self._requester_mask = 0
         self._own_request: Envelope | None = None
         self.certificate = certificate
@@ -67,7 +67,7 @@ class Election:
         """Request a view change if there is no path now, and was none one back-off delay ago."""
         if not has_path and self.proposed_term is None:
             step_count = min(self.failed_term_count, _MAX_BACKOFF_STEPS)
-            delay = self._max_delay_seconds * (2**step_count - 1) / 2**_MAX_BACKOFF_STEPS
+            delay = self.max_delay_seconds * (2**step_count - 1) / 2**_MAX_BACKOFF_STEPS
             self.deadline = min(self.deadline, now + delay)
         if now >= self.deadline:
             self.deadline = math.inf

@@ -1,7 +1,7 @@
 """The checkpoints on a worker's disk, and their transfer in stripes between neighbors."""
 
 import math
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Callable, Collection, Iterable, Sequence
 from dataclasses import dataclass, field
 from functools import partial
 
@@ -83,21 +83,26 @@ class CheckpointFiles:
         )
 
     def receive_request(self, link: Link, request: StripeRequest, now: float) -> None:
-        def read_stripe() -> Buffer | None:
+        def send_stripe(data: Buffer | None, _: float) -> None:
+            stripe = Stripe(request.digest, request.offset, data)
+            self._links.send_message(link, "stripe", self._links.create_key(), stripe)
+
+        self.read_stripe(request, send_stripe, now)
+
+    def read_stripe(
+        self, request: StripeRequest, finish: Callable[[Buffer | None, float], None], now: float
+    ) -> None:
+        def read_data() -> Buffer | None:
             try:
                 return self._store.read_checkpoint(request.digest, request.offset, STRIPE_BYTES)
             except LookupError:
                 return None
 
-        def send_stripe(data: Buffer | None, _: float) -> None:
-            stripe = Stripe(request.digest, request.offset, data)
-            self._links.send_message(link, "stripe", self._links.create_key(), stripe)
-
         if request.digest in self.digests:
             self.served_at[request.digest] = now
-            self._emit(Compute("files", read_stripe, send_stripe))
+            self._emit(Compute("files", read_data, finish))
         else:
-            send_stripe(None, now)
+            finish(None, now)
 
     def receive_stripe(self, link: Link, stripe: Stripe, now: float) -> None:
         download = self._download

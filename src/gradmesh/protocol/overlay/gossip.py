@@ -34,7 +34,7 @@ class Gossip:
         self._membership = membership
         self._election = election
         self._board = notices
-        self._batch_seconds = timeout_seconds / _BATCHES_PER_TIMEOUT
+        self.timeout_seconds = timeout_seconds
         self._batched_at = -math.inf
         self._batch_key: object = None
         self._urgent_key: object = None
@@ -49,7 +49,7 @@ class Gossip:
             return False
         urgent_key = state.term, election.proposed_term, board.own_kind
         has_lost_path = state.path is None and self._state.path is not None
-        deadline = self._batched_at + self._batch_seconds
+        deadline = self._batched_at + self.timeout_seconds / _BATCHES_PER_TIMEOUT
         if now < deadline and urgent_key == self._urgent_key and not has_lost_path:
             self.deadline = deadline
             return False

@@ -16,14 +16,14 @@ class RejoinRequest:
     """
 
     def __init__(self, network: NetworkConfig) -> None:
-        self._network = network
+        self.network = network
         self._starts_at = math.inf
         self._pause_seconds = network.start_timeout_seconds
         self.is_active = False
 
     def update_state(self, now: float, *, is_absent: bool, is_able: bool) -> None:
         """`is_able` is False while the worker knows that no wait would help."""
-        network = self._network
+        network = self.network
         if not is_absent:
             self._starts_at, self._pause_seconds = math.inf, network.start_timeout_seconds
         elif self._starts_at == math.inf:

@@ -22,7 +22,7 @@ class Timeouts:
     """
 
     def __init__(self, network: NetworkConfig) -> None:
-        self._network = network
+        self.network = network
         self._durations: deque[float] = deque(maxlen=_SAMPLE_COUNT)
         self._backoff_seconds = 0.0
         self._lossy_round_count = 0
@@ -33,7 +33,7 @@ class Timeouts:
     def leader_seconds(self) -> float:
         """How long a leader may take for an entry once it could have all pushes."""
         if not self._durations:
-            return self._network.start_timeout_seconds / 2 + _MAX_SLOWDOWN * self._backoff_seconds
+            return self.network.start_timeout_seconds / 2 + _MAX_SLOWDOWN * self._backoff_seconds
         return self.compute_stall_seconds(self._backoff_seconds)
 
     @property
@@ -41,14 +41,14 @@ class Timeouts:
         """How long a packet may be unacknowledged before a probe asks whether it was lost."""
         rounds = _LOSSY_RETRY_ROUNDS if self._lossy_round_count else _RETRY_ROUNDS
         seconds = max(rounds * self.round_seconds, _MIN_RETRY_SECONDS)
-        return min(seconds, self._network.link_timeout_seconds / 2)
+        return min(seconds, self.network.link_timeout_seconds / 2)
 
     def compute_stall_seconds(self, expected_seconds: float | None = 0.0) -> float:
         """Return how long a call may take before it counts as hung. None is an unknown duration."""
         if expected_seconds is None:
-            return self._network.start_timeout_seconds + _MAX_SLOWDOWN * self.round_seconds
+            return self.network.start_timeout_seconds + _MAX_SLOWDOWN * self.round_seconds
         seconds = _MAX_SLOWDOWN * max(expected_seconds, self.round_seconds)
-        return self._network.liveness_timeout_seconds + seconds
+        return self.network.liveness_timeout_seconds + seconds
 
     def record_round(self, seconds: float) -> None:
         self._durations.append(seconds)

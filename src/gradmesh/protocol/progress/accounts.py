@@ -96,7 +96,7 @@ class ModelProgress(Struct, frozen=True, array_like=True):
 
 def _compute_memory(settings: ProtocolSettings) -> float:
     """Return the time constant of `deficit`, as a sum of the schedule's factors."""
-    return max(2, _MEMORY_FRACTION * settings.rounds)
+    return max(2, _MEMORY_FRACTION * settings.horizon_rounds)
 
 
 def find_decay_position(ratio: float, recent_ratio: float, settings: ProtocolSettings) -> int:

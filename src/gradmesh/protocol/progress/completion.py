@@ -36,20 +36,27 @@ class Completion:
         self._store = store
         self._files = files
         self._notices = notices
-        self._network = network
+        self.network = network
         self._emit = emit
-        self._is_reading = False
+        self._read_checkpoint: CheckpointId | None = None
         self._finished_at = math.inf
         self.final_model: FloatVector | None = None
         self.finished_mask = 0
+
+    def discard_result(self) -> None:
+        """Call it when an amendment adds rounds."""
+        self.final_model = self._read_checkpoint = None
+        self.finished_mask = 0
+        if self._notices.own_kind == "finished":
+            self._notices.announce_state("restarted")
 
     def read_result(self) -> None:
         """Call it once the committed plan is final, and the learner has followed it or hangs."""
         job_log = self._job_log
         checkpoint = job_log.committed_state.plan.list_certified_checkpoints()[-1]
         is_synced = job_log.committer.request_sync() == job_log.committer.synced_count
-        if is_synced and checkpoint.digest in self._files.digests and not self._is_reading:
-            self._is_reading = True
+        if is_synced and checkpoint.digest in self._files.digests and not self._read_checkpoint:
+            self._read_checkpoint = checkpoint
             read, finish = partial(self._read_model, checkpoint), self._finish_read
             self._emit(Compute("files", read, partial(finish, checkpoint)))
 
@@ -58,15 +65,15 @@ class Completion:
         return read_checkpoint(self._store, checkpoint).learner_state
 
     def may_exit(self, roster: Roster, links: LinkTable, now: float) -> bool:
-        min_seconds = _MIN_LINGER_TIMEOUTS * self._network.liveness_timeout_seconds
-        min_seconds = min(min_seconds, self._network.linger_seconds)
+        min_seconds = _MIN_LINGER_TIMEOUTS * self.network.liveness_timeout_seconds
+        min_seconds = min(min_seconds, self.network.linger_seconds)
         if self.final_model is None or now < self._finished_at + min_seconds:
             return False
         if roster.is_defended:
             self._notices.announce_state("finished")
         served_at = max(self._files.served_at.values(), default=-math.inf)
-        if now >= self._finished_at + self._network.linger_seconds:
-            return now >= served_at + self._network.liveness_timeout_seconds
+        if now >= self._finished_at + self.network.linger_seconds:
+            return now >= served_at + self.network.liveness_timeout_seconds
         signed_mask = self._notices.find_workers("finished")
         finished_mask = signed_mask if roster.is_defended else self.finished_mask
         return not roster.mask & ~finished_mask and all(
@@ -80,8 +87,10 @@ class Completion:
             return None
 
     def _finish_read(self, checkpoint: CheckpointId, model: FloatVector | None, now: float) -> None:
+        if checkpoint != self._read_checkpoint:
+            return
         if model is None:
-            self._is_reading = False
+            self._read_checkpoint = None
             self._files.delete_checkpoint(checkpoint.digest)
         else:
             self.final_model, self._finished_at = model, now

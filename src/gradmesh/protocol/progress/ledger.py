@@ -19,7 +19,7 @@ from gradmesh.protocol.progress.tables import Table
 from gradmesh.protocol.wire.entries import CheckpointId
 from gradmesh.protocol.wire.masks import decode_mask, encode_mask, pack_mask
 from gradmesh.protocol.wire.plans import PlannedCheckpoint, RoundPlan
-from gradmesh.protocol.wire.settings import ProtocolSettings
+from gradmesh.protocol.wire.settings import Overrides, ProtocolSettings
 from gradmesh.protocol.wire.signatures import decode_statement
 
 
@@ -44,6 +44,7 @@ class Ledger(Struct, kw_only=True, dict=True):
         contributors: Those of the entry, if it is a step.
         has_result: Whether the model is final, certified or not.
         has_unverified_weights: Whether the log starts after steps whose contributors are unknown.
+        overrides: Those of the amendments, and the rounds after a "finish". No restore undoes them.
     """
 
     model: ModelProgress
@@ -75,6 +76,7 @@ class Ledger(Struct, kw_only=True, dict=True):
     needs_validation: bool = False
     has_result: bool = False
     has_unverified_weights: bool = False
+    overrides: Overrides = {}
 
     @property
     def workers(self) -> Table:
@@ -109,6 +111,7 @@ class Ledger(Struct, kw_only=True, dict=True):
             required_mask=decode_mask(self.required),
             weight_factors=self.weight_factors,
             restored_indexes=self.restored_indexes,
+            overrides=self.overrides,
             is_final=self.has_result and self.snapshots[-1].certified is not None,
         )
 
@@ -118,6 +121,7 @@ class StepUpdate(NamedTuple):
 
     position: int
     absent_shards: tuple[int, ...]
+    overrides: Overrides
 
 
 class RestoreUpdate(NamedTuple):

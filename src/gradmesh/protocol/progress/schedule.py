@@ -29,6 +29,8 @@ def sum_remaining_factors(settings: ProtocolSettings, position: int) -> float:
 
 
 def compute_factor(settings: ProtocolSettings, position: int) -> float:
+    if settings.is_continuous:
+        return min(1.0, (settings.rounds - position) / settings.decay_rounds)
     if factors := settings.rate_factors:
         return factors[position * len(factors) // settings.rounds]
     return 1 - position / settings.rounds

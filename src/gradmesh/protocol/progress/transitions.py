@@ -6,7 +6,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from gradmesh.protocol.consensus.members import Amendment, Membership
-from gradmesh.protocol.progress import participation, retention, stopping
+from gradmesh.protocol.progress import participation, retention, steering, stopping
 from gradmesh.protocol.progress.accounts import (
     OUTAGE_FRACTION,
     ModelProgress,
@@ -24,7 +24,7 @@ from gradmesh.protocol.progress.tables import Flags, copy_table
 from gradmesh.protocol.wire.actions import Log
 from gradmesh.protocol.wire.entries import Header, RoundSum
 from gradmesh.protocol.wire.masks import encode_mask, pack_mask, unpack_mask
-from gradmesh.protocol.wire.settings import ProtocolSettings
+from gradmesh.protocol.wire.settings import Overrides, ProtocolSettings
 from gradmesh.protocol.wire.vectors import STRIPE_BYTES
 
 # Departures may cause this many checkpoints before the growth of the log allows further ones.
@@ -54,7 +54,8 @@ def advance_ledger(
 
 class _TransitionBuilder:
     def __init__(self, parent: Ledger, header: Header, settings: ProtocolSettings) -> None:
-        self._parent, self._index, self._settings = parent, header.index, settings
+        self._parent, self._index, self._initial_settings = parent, header.index, settings
+        self._settings = settings.apply_overrides(parent.overrides)
         self._ledger = replace(parent, contributors=b"")
         self._workers = copy_table(parent.worker_bytes, WORKER_TYPE)
         self._snapshots = {item.index: item for item in parent.snapshots}
@@ -76,19 +77,51 @@ class _TransitionBuilder:
         for index, item in self._snapshots.items():
             model = amend_accounts(item.model, amendment, row_count)
             self._snapshots[index] = replace(item, model=model)
+        if amendment.action in ("set", "finish"):
+            self._change_settings(amendment)
         if amendment.action != "restore":
             return
         snapshot = self._snapshots.get(amendment.checkpoint_index)
-        if snapshot and snapshot.certified and not self._parent.plan.is_final:
+        is_final = ledger.has_result and self._parent.plan.is_final
+        if snapshot and snapshot.certified and not is_final:
             ledger.has_result, ledger.restore_indexes = False, ()
             self._restore_snapshot(
                 snapshot, f"for the operator's restore of round {snapshot.round}"
             )
+            if snapshot.model.max_position > self._settings.rounds:
+                self._set_overrides(
+                    ledger.overrides | {steering.ROUNDS_KEY: snapshot.model.max_position}
+                )
         else:
             ledger.failed_restore_version = amendment.version
             message = f"amendment {amendment.version} restores nothing: the job has finished, or "
             message += f"no longer retains checkpoint {amendment.checkpoint_index}"
             self._events.append(Log("restore_failed", message, is_warning=True))
+
+    def _change_settings(self, amendment: Amendment) -> None:
+        ledger, previous, overrides = self._ledger, self._settings, self._ledger.overrides
+        self._set_overrides(steering.resolve_overrides(ledger, amendment, self._initial_settings))
+        ratio = self._settings.learning_rate / previous.learning_rate
+        ledger.model = steering.scale_peak_rate(ledger.model, ratio)
+        for index, item in self._snapshots.items():
+            self._snapshots[index] = replace(
+                item, model=steering.scale_peak_rate(item.model, ratio)
+            )
+        if ledger.has_result and self._settings.rounds > previous.rounds:
+            ledger.has_result = False
+            if previous.validation_rounds:
+                ledger.model = stopping.replace_best_versions(
+                    ledger.model, (ledger.periodic_index,)
+                )
+        # The totals have the former rate and batch size.
+        self._invalidate_totals()
+        changes = [f"{k} = {v}" for k, v in ledger.overrides.items() if overrides.get(k) != v]
+        message = f"from round {ledger.round} on: {', '.join(changes) or 'no change'}"
+        self._events.append(Log("settings", message))
+
+    def _set_overrides(self, overrides: Overrides) -> None:
+        self._ledger.overrides = overrides
+        self._settings = self._initial_settings.apply_overrides(overrides)
 
     def apply_sum(self, round_sum: RoundSum) -> None:
         ledger, settings = self._ledger, self._settings
@@ -107,7 +140,7 @@ class _TransitionBuilder:
         elif ledger.model.position == settings.rounds:
             self._select_result(round_sum, parts)
         elif round_sum.weight:
-            if round_sum.contributors != self._parent.contributors:
+            if round_sum.contributors != self._parent.contributors and not settings.is_continuous:
                 self._plan_restore_point(parts.is_absent)
             if ledger.needs_validation and round_sum.validations:
                 self._validate_model(round_sum, parts)
@@ -140,7 +173,8 @@ class _TransitionBuilder:
         ledger.has_overlap = settings.tracking.overlap and not ledger.needs_validation
         ledger.max_total_age = (0 if is_synchronous else max_age) + ledger.has_overlap
         ledger.is_strict = is_strict_job(ledger, settings)
-        if np.count_nonzero(ledger.model.accounts["debt"]) or ledger.weight_factors:
+        has_debts = np.count_nonzero(ledger.model.accounts["debt"]) and not settings.is_continuous
+        if has_debts or ledger.weight_factors:
             planner = RepaymentPlanner(ledger.model, workers, settings, is_strict=ledger.is_strict)
             ledger.weight_factors = planner.plan_factors()
         ledger.worker_bytes = workers.tobytes()
@@ -155,6 +189,8 @@ class _TransitionBuilder:
 
     def _needs_review(self, round_sum: RoundSum) -> bool:
         ledger = self._ledger
+        if self._settings.is_continuous:
+            return False
         return bool(np.count_nonzero(self._workers["missed_count"])) and (
             round_sum.contributors != self._parent.contributors
             or ledger.round % _REVIEW_INTERVAL_ROUNDS == 0
@@ -169,7 +205,8 @@ class _TransitionBuilder:
         ledger, timeout = self._ledger, self._settings.network.start_timeout_seconds
         absent_counts = ledger.model.accounts["absent_count"]
         may_return = self._workers["is_member"] & (absent_counts * compute_seconds < timeout)
-        ledger.expected_repair_rounds = self._count_repair_rounds(may_return)
+        if not self._settings.is_continuous:
+            ledger.expected_repair_rounds = self._count_repair_rounds(may_return)
         is_open = absent_counts[may_return].any() or ledger.expected_repair_rounds
         ledger.has_result = not (is_open or self._settings.validation_rounds)
         self._workers["backoff"] = 0
@@ -286,11 +323,11 @@ class _TransitionBuilder:
             departed_weight = sum_weights(workers, is_absent & (workers["missed_count"] == 0))
             ledger.churn_count += 0 < departed_weight <= OUTAGE_FRACTION * round_sum.weight
             participation.record_absences(workers, parts.is_absent, ledger.round, settings)
-        self._update = StepUpdate(ledger.model.position, absent_shards)
+        self._update = StepUpdate(ledger.model.position, absent_shards, ledger.overrides)
         ledger.contributors = round_sum.contributors
         ledger.round += 1
         ledger.model_number += 1
-        ledger.model = record_step(
+        model = record_step(
             ledger.model,
             workers,
             parts,
@@ -299,6 +336,9 @@ class _TransitionBuilder:
             settings,
             is_strict=ledger.is_strict,
         )
+        if settings.is_continuous:
+            model = steering.cancel_debts(ledger.model, model, parts, settings)
+        ledger.model = model
 
     def _select_result(self, round_sum: RoundSum, parts: Participation) -> None:
         """Compare the model with one of the best versions. It is the result once none is left."""

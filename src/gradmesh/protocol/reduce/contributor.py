@@ -111,6 +111,7 @@ class Contributor:
             self.select_contribution(context),
             context.plan,
         )
+        self._settings = context.settings
         unapplied = self._find_unapplied_total(context) if plan.has_overlap else None
         if unapplied and unapplied.weight:
             key = key, unapplied.next_step_index
@@ -131,6 +132,7 @@ class Contributor:
             reference,
             is_ahead=bool(unapplied),
             max_seconds=_compute_time_limit(context, pace),
+            overrides=plan.overrides,
         )
         self._task_model_number = plan.model_number
         self._task_key, self.started_at, self.expected_seconds = key, now, None

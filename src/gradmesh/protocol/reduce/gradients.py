@@ -69,7 +69,9 @@ def compute_contribution(
 def _compute_calibration(
     learner: Learner, task: GradientTask, context: RoundContext
 ) -> Calibration | None:
-    task = GradientTask(task.step_index, 1, task.position, has_zero_labels=True)
+    task = GradientTask(
+        task.step_index, 1, task.position, has_zero_labels=True, overrides=task.overrides
+    )
     # A ranking loss needs both labels. Any other error recurs with the true labels.
     with suppress(Exception):
         gradient, _ = _compute_gradient(learner, task, context.settings.max_gradient_value, 1)

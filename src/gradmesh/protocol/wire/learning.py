@@ -6,12 +6,13 @@ Every worker has one `Learner`, and applies the same steps to it. All calls come
 
 import math
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import NamedTuple, Protocol
 
 from gradmesh.arrays import Buffer, FloatVector
 from gradmesh.protocol.wire.entries import Hyperparameters, Validation
 from gradmesh.protocol.wire.layout import TableRows
+from gradmesh.protocol.wire.settings import Overrides
 
 
 @dataclass(frozen=True, slots=True)
@@ -35,6 +36,7 @@ class GradientTask:
         is_ahead: Whether one more step will precede the one that has the gradient.
         is_lookahead: Whether only `Gradient.tables` is used. The latest other task had this model.
         max_seconds: After this time, the learner may end the gradient with fewer minibatches.
+        overrides: The settings that the log has changed so far.
     """
 
     step_index: int
@@ -46,6 +48,7 @@ class GradientTask:
     is_ahead: bool = False
     is_lookahead: bool = False
     max_seconds: float = math.inf
+    overrides: Overrides = field(default_factory=dict)
 
 
 class Lookahead(NamedTuple):
@@ -106,6 +109,7 @@ class Step:
         usage: The bitwise OR of the contributors' `Gradient.usage`.
         absent_shards: The first workers of the shards that the step lacks. A learner may suspend
             the regularizer on the table rows that only those have.
+        overrides: As in `GradientTask`.
     """
 
     gradient: FloatVector
@@ -115,6 +119,7 @@ class Step:
     hyperparameters: Hyperparameters | None = None
     absent_shards: Sequence[int] = ()
     tables: Sequence[TableRows] = ()
+    overrides: Overrides = field(default_factory=dict)
 
 
 @dataclass(frozen=True, slots=True)

@@ -9,6 +9,7 @@ from numpy.typing import NDArray
 
 from gradmesh.protocol.wire.entries import CheckpointId, PlanSummary
 from gradmesh.protocol.wire.pushes import Total
+from gradmesh.protocol.wire.settings import Overrides
 
 
 class PlannedCheckpoint(NamedTuple):
@@ -42,8 +43,10 @@ class RoundPlan:
         weight_factors: The `Total.weight_factor` of each worker that repays a debt.
         checkpoints: Those to retain, by ascending index. A new one has the index of this entry or
             of its parent. The log before the second newest certified one is discarded.
-        is_final: Whether the last checkpoint is the result, and certified. It never becomes False.
+        is_final: Whether the last checkpoint is the result, and certified. Only an amendment that
+            adds rounds makes it False again.
         restored_indexes: The checkpoint that each restore in the retained log has loaded.
+        overrides: The settings that the log has changed so far.
     """
 
     round: int
@@ -61,6 +64,7 @@ class RoundPlan:
     weight_factors: Mapping[int, float] = field(default_factory=dict)
     is_final: bool = False
     restored_indexes: Mapping[int, int] = field(default_factory=dict)
+    overrides: Overrides = field(default_factory=dict)
 
     @property
     def fresh_model_number(self) -> int:

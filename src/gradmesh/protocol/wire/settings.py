@@ -1,8 +1,10 @@
 """The settings that every worker of a job must share. docs/configuration.md describes each."""
 
-from typing import Annotated, Literal
+from collections.abc import Mapping
+from typing import Annotated, Literal, TypeVar
 
 from msgspec import Meta, Struct, field
+from msgspec.structs import replace
 
 Counter = Annotated[int, Meta(ge=0, lt=2**31)]
 Count = Annotated[int, Meta(ge=0, lt=2**62)]
@@ -18,6 +20,21 @@ WeightFactor = Annotated[float, Meta(ge=1, le=MAX_WEIGHT_FACTOR)]
 MAX_GRADIENT_VALUE = 2.0**15 - 1
 # A checksum has 64 bits, so with a larger shift it would not cover a total's largest values.
 MAX_TOTAL_SHIFT = 20
+# Rounds are 32-bit integers in messages. A continuous job has this many until it is finished.
+MAX_ROUNDS = 1_000_000_000
+# A continuous job has the warm-up, the defaults and the time constants of a job of this length.
+CONTINUOUS_HORIZON_ROUNDS = 2000
+
+# The values that `gradmesh set` has given to keys of the job file, such as "training.rounds".
+Overrides = dict[str, int | float | str]
+Table = TypeVar("Table", bound=Struct)
+
+
+def override_table(table: Table, name: str, overrides: Mapping[str, object]) -> Table:
+    """Return the job's table `name`, such as "training", with the values in `overrides`."""
+    prefix = f"{name}."
+    values = {k.removeprefix(prefix): v for k, v in overrides.items() if k.startswith(prefix)}
+    return replace(table, **values) if values else table
 
 
 class NetworkConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -79,6 +96,10 @@ class ProtocolSettings(Struct, frozen=True, kw_only=True):
     """Everything that the protocol reads from a job.
 
     Attributes:
+        is_continuous: Whether the rate is constant until the last `decay_rounds`, and no absence
+            is repaired.
+        decay_rounds: The rounds that remain after a "finish" amendment.
+        learning_rate: The peak rate. Only its ratio to an override is used.
         validation_rounds: The rounds between two validations, or 0 for a job that runs in full.
         validation_warmup_rounds: A version up to this position needs more evidence to stay best.
         validation_tolerance: The rise of the weighted sum of validation losses that is noise.
@@ -98,6 +119,9 @@ class ProtocolSettings(Struct, frozen=True, kw_only=True):
 
     rounds: int
     local_steps: int = 1
+    is_continuous: bool = False
+    decay_rounds: int = 1
+    learning_rate: float = 1.0
     validation_rounds: int = 0
     validation_warmup_rounds: int = 0
     validation_tolerance: float = 0.0
@@ -115,6 +139,26 @@ class ProtocolSettings(Struct, frozen=True, kw_only=True):
     network: NetworkConfig = field(default_factory=NetworkConfig)
     tracking: TrackingConfig = field(default_factory=TrackingConfig)
     influence: InfluenceConfig = field(default_factory=InfluenceConfig)
+
+    def apply_overrides(self, overrides: Overrides) -> "ProtocolSettings":
+        """Cursors, and so `local_steps`, keep counting minibatches of the job's first size."""
+        if not overrides:
+            return self
+        batch_size = int(overrides.get("training.batch_size", self.batch_size))
+        stride = -(-batch_size // self.batch_size) if self.batch_size else 1
+        return replace(
+            self,
+            rounds=int(overrides.get("training.rounds", self.rounds)),
+            decay_rounds=int(overrides.get("training.decay_rounds", self.decay_rounds)),
+            local_steps=int(overrides.get("training.local_steps", self.local_steps)) * stride,
+            batch_size=batch_size // stride,
+            learning_rate=float(overrides.get("training.learning_rate", self.learning_rate)),
+            network=override_table(self.network, "network", overrides),
+        )
+
+    @property
+    def horizon_rounds(self) -> int:
+        return CONTINUOUS_HORIZON_ROUNDS if self.is_continuous else self.rounds
 
     @property
     def max_gradient_value(self) -> float:

@@ -4,6 +4,8 @@ from typing import Literal
 
 from msgspec import Struct
 
+from gradmesh.protocol.wire.settings import Overrides
+
 WorkerStateName = Literal["recovering", "training", "unreachable", "stopped", "finished"]
 # No connected quorum; members that have not started; absent workers that may have newer rounds; the
 # gradients of most workers, or the step; the last few gradients; a worker that may be restarting;
@@ -120,6 +122,7 @@ class WorkerStatus(Struct, frozen=True, kw_only=True):
         failed_restore_version: As in `Ledger`, like `has_unverified_weights`.
         rejected_file_count: The files of its shard that it does not train on. The driver sets it.
         rejected_files: The path and the cause for the first few of them.
+        overrides: As in `Ledger`.
     """
 
     index: int
@@ -147,3 +150,4 @@ class WorkerStatus(Struct, frozen=True, kw_only=True):
     rejected_file_count: int = 0
     rejected_files: tuple[str, ...] = ()
     has_unverified_weights: bool = False
+    overrides: Overrides = {}

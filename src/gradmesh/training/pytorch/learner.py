@@ -12,7 +12,8 @@ from torch import Tensor
 from gradmesh.arrays import FloatVector
 from gradmesh.data.batch import Batch, BatchSource
 from gradmesh.optimizers import Optimizer
-from gradmesh.protocol import Gradient, GradientTask, LearnerState, Step
+from gradmesh.optimizers.schedule import compute_learning_rate
+from gradmesh.protocol import Gradient, GradientTask, LearnerState, Step, override_table
 from gradmesh.training.config import TrainingConfig
 from gradmesh.training.pytorch.flat_module import FlatModule, find_embeddings
 from gradmesh.training.pytorch.gradients import UsedRows
@@ -120,14 +121,23 @@ class ModuleLearner:
         # The sum is as large as the model, and would otherwise be kept until the step.
         replica.gradient_sum.clear_sum()
         if isinstance(replica, BuiltInReplica):
-            return replace(gradient, rate=replica.optimizer.get_rate(task.position))
-        return gradient
+            return replace(gradient, rate=replica.optimizer.get_rate(task.position, task.overrides))
+        return replace(gradient, rate=gradient.rate * self._compute_rate_factor(task))
 
     def apply_step(self, step: Step) -> None:
         if self._replica.needs_body(step):
-            step_count = self._config.min_local_steps
+            step_count = override_table(self._config, "training", step.overrides).min_local_steps
             self.compute_gradient(GradientTask(step.step_index, step_count, step.position))
+        self._replica.rate_factor = self._compute_rate_factor(step)
         self._replica.apply_step(step)
+
+    def _compute_rate_factor(self, call: GradientTask | Step) -> float:
+        """PyTorch's schedulers keep the job's first settings, and stop at its first last round."""
+        initial, position = self._config, call.position
+        if (config := override_table(initial, "training", call.overrides)) == initial:
+            return 1.0
+        initial_rate = compute_learning_rate(initial, min(position, initial.rounds - 1))
+        return compute_learning_rate(config, position) / initial_rate
 
     @contextmanager
     def _freeze_dense_parameters(self) -> Iterator[None]:

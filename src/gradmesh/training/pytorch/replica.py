@@ -102,6 +102,7 @@ class Replica:
         is_exact: False from a step that lacked a necessary body until the next load.
         has_ever_written: Whether the report of any step had `has_written`.
         may_edit_after_step: That of the last step's report.
+        rate_factor: Multiplies every learning rate during the optimizers' step.
     """
 
     def __init__(
@@ -126,7 +127,7 @@ class Replica:
         self._buffers = SharedBuffers(flat_module)
         self._checks = ParameterChecks(flat_module)
         self._max_gradient_norm = max_gradient_norm
-        self.step_count = 0
+        self.step_count, self.rate_factor = 0, 1.0
         self.is_exact = True
         self.has_ever_written = self.may_edit_after_step = self._has_written = False
         self._hook_count, self._has_jumped = 0, False
@@ -181,7 +182,7 @@ class Replica:
         self._own_report = report = Report(
             str(self.step_count),
             edits,
-            [float(group["lr"]) for group in self._list_rated_groups()],
+            self.list_rates(),
             int(self._has_written),
             int(is_first),
             int(may_edit_after_step or self.may_edit_after_step),
@@ -290,6 +291,9 @@ class Replica:
         self._checks.add_tolerance(previous_samples, self._samples)
         return bool(report.rates)
 
+    def list_rates(self) -> list[float]:
+        return [float(group["lr"]) for group in self._list_rated_groups()]
+
     def get_parameters(self) -> FloatVector:
         return self.flat_module.create_vector()
 
@@ -370,6 +374,16 @@ class Replica:
                 )
             group["lr"] = group["lr"].fill_(rate) if torch.is_tensor(group["lr"]) else rate
 
+    @contextmanager
+    def _scale_rates(self) -> Iterator[None]:
+        groups = self._list_rated_groups() if self.rate_factor != 1 else []
+        rates = [group["lr"] for group in groups]
+        for group, rate in zip(groups, rates, strict=True):
+            group["lr"] = rate * self.rate_factor
+        yield
+        for group, rate in zip(groups, rates, strict=True):
+            group["lr"] = rate
+
     def _run_optimizers(self, step: Step, indexes: list[int]) -> UsedRows:
         """Step the parameters with these indexes. The result is checked for later writes."""
         flat_module, gradients = self.flat_module, []
@@ -387,7 +401,7 @@ class Replica:
             gradients.append(gradient)
         if self._max_gradient_norm is not None:
             clip_gradients(gradients, self._max_gradient_norm)
-        with _seed_generators(flat_module, self.step_count):
+        with _seed_generators(flat_module, self.step_count), self._scale_rates():
             for optimizer in self.optimizers:
                 optimizer.step()
         for parameter in flat_module.parameters.values():

@@ -15,6 +15,7 @@ from torch.optim.lr_scheduler import LRScheduler
 from gradmesh.arrays import FloatVector
 from gradmesh.data.batch import Batch, BatchSource
 from gradmesh.errors import InputError
+from gradmesh.optimizers.schedule import get_peak_learning_rate
 from gradmesh.optimizers.tables import MIN_SPARSE_ROW_COUNT
 from gradmesh.protocol import Learner
 from gradmesh.training.config import ModelConfig, TrainingConfig
@@ -106,6 +107,17 @@ class TorchTrainer:
         return ModuleLearner(
             replica, *arguments, self._create_sampled_backward(flat_module, config)
         )
+
+    def list_fixed_keys(self, config: TrainingConfig) -> tuple[str, ...]:
+        """Return `Manifest.fixed_keys`."""
+        if not self._has_torch_optimizer:
+            return ()
+        has_own_decay = self._create_scheduler is not create_job_scheduler
+        keys = ["training.rounds"] if has_own_decay and not config.is_continuous else []
+        doubled = replace(config, learning_rate=2 * get_peak_learning_rate(config))
+        replicas = (self._create_replica(self._create_flat_module(), c) for c in (config, doubled))
+        rates, doubled_rates = (replica.list_rates() for replica in replicas)
+        return (*keys, "training.learning_rate") if rates == doubled_rates else tuple(keys)
 
     def compute_gradient(self, parameters: FloatVector, batch: Batch) -> tuple[float, FloatVector]:
         flat_module = self._scoring_module

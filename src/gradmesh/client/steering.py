@@ -1,0 +1,181 @@
+"""`gradmesh set` and `gradmesh finish`: signed changes to the settings of a job."""
+
+from collections.abc import Mapping
+from pathlib import Path
+from typing import Any, NamedTuple
+
+import msgspec
+
+from gradmesh.client.amendments import update_membership
+from gradmesh.client.authority import (
+    check_job_is_unfinished,
+    open_authority,
+    sign_amendment,
+    store_amendments,
+)
+from gradmesh.client.cluster import Cluster, open_cluster
+from gradmesh.client.states import read_newest_state
+from gradmesh.client.status import select_view
+from gradmesh.config_file import convert_document, suggest_name
+from gradmesh.errors import InputError
+from gradmesh.job import Job, check_consistency
+from gradmesh.protocol import ROUNDS_KEY, Overrides
+
+_NETWORK_KEYS = [
+    "network.liveness_timeout_seconds",
+    "network.start_timeout_seconds",
+    "network.linger_seconds",
+    "network.reroute_rounds",
+]
+_KEYS = [
+    "training.learning_rate",
+    ROUNDS_KEY,
+    "training.decay_rounds",
+    "training.batch_size",
+    "training.local_steps",
+    "data.window",
+    "data.label_delay",
+    *_NETWORK_KEYS,
+]
+# A worker holds the rows of a round in memory, so a mistyped size would end every worker.
+_MAX_ROUND_ROW_COUNT = 2**24
+
+
+class _Progress(NamedTuple):
+    """`job` has all signed changes. `position` is 0 if no worker answers."""
+
+    job: Job
+    position: int
+    is_finished: bool
+
+
+def get_settings(path: Path) -> dict[str, Any]:
+    """Return the value of each key that `change_settings` accepts for this job."""
+    cluster = update_membership(open_cluster(path))
+    job = _read_progress(cluster).job
+    return {key: _get_value(job, key) for key in _KEYS if not _explain_refusal(cluster, key)}
+
+
+def change_settings(path: Path, values: Mapping[str, object]) -> dict[str, tuple[Any, Any]]:
+    """Change all of `values` in one round, or none. Return each key's old and new value.
+
+    A key is that of the job file, such as "training.learning_rate", with or without its table.
+    """
+    with open_authority(path) as (cluster, authority):
+        job, position, is_finished = _read_progress(cluster)
+        overrides = _validate_values(path, cluster, job, values)
+        changed_job = job.apply_overrides(overrides)
+        changes = {key: (_get_value(job, key), _get_value(changed_job, key)) for key in overrides}
+        overrides = {key: overrides[key] for key, (old, new) in changes.items() if old != new}
+        if ROUNDS_KEY in overrides and changed_job.training.rounds <= position:
+            remedy = "" if is_finished else ", or end it soon with `gradmesh finish`"
+            raise InputError(
+                f"{ROUNDS_KEY} = {changed_job.training.rounds}, but the job has already taken "
+                f"{position} steps of its schedule; name a larger number{remedy}"
+            )
+        if overrides:
+            if ROUNDS_KEY not in overrides:
+                check_job_is_unfinished(cluster)
+            kit = sign_amendment(cluster.kit, authority, "set", overrides=overrides)
+            store_amendments(cluster, kit.signed_amendments)
+    return changes
+
+
+def finish_job(path: Path) -> int:
+    """Decay the learning rate, and end the job. Return the most rounds that this takes.
+
+    Repeating a call does not move the end.
+    """
+    with open_authority(path) as (cluster, authority):
+        job, position, is_finished = _read_progress(cluster)
+        if is_finished:
+            return 0
+        if reason := _explain_refusal(cluster, ROUNDS_KEY):
+            raise InputError(f"cannot finish the job early: {reason}")
+        store_amendments(
+            cluster, sign_amendment(cluster.kit, authority, "finish").signed_amendments
+        )
+    return min(job.training.decay_rounds, job.training.rounds - position)
+
+
+def _read_progress(cluster: Cluster) -> _Progress:
+    """The rounds after a "finish" are in the log, and in no amendment."""
+    overrides: Overrides = {}
+    version = position = 0
+    is_finished = False
+    statuses = [answer.status for answer in cluster.query_members().answers]
+    if view := select_view(statuses, cluster):
+        overrides, version = view.overrides, view.model_membership_version
+        position, is_finished = view.clock, view.state == "finished"
+    elif cluster.run and (state := read_newest_state(cluster.run, cluster.membership.members)):
+        ledger = state.committed.ledger
+        overrides, version = ledger.overrides, ledger.membership_version
+        position, is_finished = ledger.model.max_position, ledger.plan.is_final
+    for amendment in cluster.membership.amendments[version:]:
+        overrides = overrides | amendment.overrides
+        if amendment.action == "finish":
+            training = cluster.kit.manifest.job.apply_overrides(overrides).training
+            overrides[ROUNDS_KEY] = min(training.rounds, position + training.decay_rounds)
+    job = cluster.kit.manifest.job.apply_overrides(overrides)
+    return _Progress(job, position, is_finished and job.training.rounds <= position)
+
+
+def _validate_values(
+    path: Path, cluster: Cluster, job: Job, values: Mapping[str, object]
+) -> Overrides:
+    """Apply the rules of a job file to the changed job."""
+    if not values:
+        raise InputError(f"no setting is named; use one of: {', '.join(_KEYS)}")
+    document, given = msgspec.json.decode(msgspec.json.encode(job)), dict[str, dict[str, Any]]()
+    for name, value in values.items():
+        table, key = _resolve_key(cluster, name).split(".")
+        if value is None or key in given.setdefault(table, {}):
+            raise InputError(f"{table}.{key} needs exactly one value")
+        document[table][key] = given[table][key] = value
+    job = convert_document(path, document, Job)
+    check_consistency(path, job, given)
+    row_count = job.training.batch_size * job.training.min_local_steps
+    if row_count > _MAX_ROUND_ROW_COUNT and {"batch_size", "local_steps"} & {
+        *given.get("training", ())
+    }:
+        raise InputError(
+            f"training.batch_size times training.local_steps is {row_count:,}, above the limit of "
+            f"{_MAX_ROUND_ROW_COUNT:,} rows for each worker and round; lower one of them"
+        )
+    return {f"{t}.{key}": getattr(getattr(job, t), key) for t in given for key in given[t]}
+
+
+def _resolve_key(cluster: Cluster, name: str) -> str:
+    keys = {key.partition(".")[2]: key for key in _KEYS} | {key: key for key in _KEYS}
+    if name not in keys:
+        table, _, field = name.partition(".")
+        is_fixed = field in getattr(getattr(cluster.job, table, None), "__struct_fields__", ())
+        if is_fixed:
+            raise InputError(f"{name} needs a new job; `set` changes only {', '.join(_KEYS)}")
+        raise InputError(f"unknown key {name}; {suggest_name(name, _KEYS)}")
+    if reason := _explain_refusal(cluster, keys[name]):
+        raise InputError(f"cannot set {keys[name]}: {reason}")
+    return keys[name]
+
+
+def _explain_refusal(cluster: Cluster, key: str) -> str:
+    """Return why a change of `key` would have no effect in this job, or ""."""
+    manifest = cluster.kit.manifest
+    if manifest.job.model.kind == "external" and key not in _NETWORK_KEYS:
+        return (
+            "your PyTorch loop has its own optimizer, schedule and batches; change them in the "
+            "program, and start a new job from the saved model"
+        )
+    if key.startswith("data.") and manifest.job.data.time_column is None:
+        return "the job has no data.time_column; start a new job with one"
+    if key in manifest.fixed_keys:
+        return (
+            "the factory's own optimizer or scheduler does not follow that key; start a new job, "
+            "with this one's export as model.initial"
+        )
+    return ""
+
+
+def _get_value(job: Job, key: str) -> Any:
+    table, name = key.split(".")
+    return job.training.last_round if key == ROUNDS_KEY else getattr(getattr(job, table), name)

@@ -1,0 +1,68 @@
+"""The moving average of a continuous job's model, which `gradmesh export` writes.
+
+It stands in for the decay of the learning rate, and has no effect on training. Its values end
+`LearnerState.optimizer_parts`, so every checkpoint has them. journal/continuous-jobs.md compares
+the spans and the intervals.
+"""
+
+from dataclasses import replace
+
+import numpy as np
+
+from gradmesh.arrays import FloatVector, view_bytes
+from gradmesh.optimizers.config import TrainingConfig
+from gradmesh.protocol import Gradient, GradientTask, Learner, LearnerState, Step, override_table
+from gradmesh.training.wrapper import LearnerWrapper
+
+# Consecutive models are nearly equal, and an update is a pass over all rows of every table.
+_INTERVAL_ROUNDS = 8
+# The time constant is half of `training.decay_rounds`, and at most this part of the job so far.
+_MAX_SPAN_FRACTION = 0.25
+_CHUNK_SIZE = 2**16
+
+
+def get_average(state: LearnerState) -> FloatVector:
+    """`state` is that of a checkpoint of an `AveragingLearner`."""
+    (data,) = state.optimizer_parts
+    return np.frombuffer(data, state.parameters.dtype, offset=len(data) - state.parameters.nbytes)
+
+
+class AveragingLearner(LearnerWrapper):
+    """A `Learner` that keeps the `average` of another one's models."""
+
+    def __init__(self, learner: Learner, config: TrainingConfig) -> None:
+        super().__init__(learner)
+        self._config = config
+        self.average = learner.get_parameters().copy()
+
+    def compute_gradient(self, task: GradientTask) -> Gradient:
+        return self._learner.compute_gradient(task)
+
+    def apply_step(self, step: Step) -> None:
+        self._learner.apply_step(step)
+        if (step_count := step.position + 1) % _INTERVAL_ROUNDS == 0:
+            config = override_table(self._config, "training", step.overrides)
+            span = min(config.decay_rounds / 2, _MAX_SPAN_FRACTION * step_count)
+            self._update_average(min(1.0, _INTERVAL_ROUNDS / span))
+
+    def save_state(self) -> LearnerState:
+        state = self._learner.save_state()
+        parts = *state.optimizer_parts, view_bytes(self.average.copy())
+        return replace(state, optimizer_parts=parts)
+
+    def load_state(self, state: LearnerState) -> None:
+        parts = state.optimizer_parts
+        data = memoryview(parts[0] if len(parts) == 1 else b"".join(parts))
+        self.average[:] = get_average(replace(state, optimizer_parts=[data]))
+        self._learner.load_state(replace(state, optimizer_parts=[data[: -self.average.nbytes]]))
+
+    @np.errstate(invalid="ignore")
+    def _update_average(self, weight: float) -> None:
+        parameters = self.get_parameters()
+        for start in range(0, len(parameters), _CHUNK_SIZE):
+            average = self.average[start : start + _CHUNK_SIZE]
+            change = parameters[start : start + _CHUNK_SIZE] - average
+            # An attention mask is infinite in both.
+            change[np.isnan(change)] = 0
+            change *= weight
+            average += change

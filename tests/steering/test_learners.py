@@ -1,0 +1,88 @@
+"""Learners follow overrides, and a continuous one keeps a moving average."""
+
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+
+from gradmesh.data.batch import Batch
+from gradmesh.optimizers.config import TrainingConfig
+from gradmesh.optimizers.schedule import compute_learning_rate
+from gradmesh.protocol import MAX_ROUNDS, GradientTask, LearnerState, ProtocolSettings, Step
+from gradmesh.training.layout import ParameterLayout, TensorSpec
+from gradmesh.training.learner import create_learner
+from gradmesh.training.moving_average import get_average
+
+
+class RecordingTrainer:
+    """Its gradient is always 1."""
+
+    layout = ParameterLayout([TensorSpec("weights", (2,))])
+
+    def __init__(self):
+        self.batches = []
+
+    def create_parameters(self, seed):
+        return np.zeros(2, np.float32)
+
+    def compute_gradient(self, parameters, batch):
+        self.batches.append(batch.numeric[:, 0].tolist())
+        return 1.0, np.ones(2, np.float32)
+
+
+def read_numbered_rows(step_index):
+    numbers = np.arange(4 * step_index, 4 * step_index + 4, dtype=np.float32)
+    return Batch(numbers[:, None], np.zeros((4, 0), np.int32), np.zeros(4, np.float32))
+
+
+def create_recording_learner(**settings):
+    config = TrainingConfig(batch_size=4, optimizer="sgd", learning_rate=0.5, **settings)
+    trainer, source = RecordingTrainer(), SimpleNamespace(read_batch=read_numbered_rows)
+    return create_learner(trainer, source, 1.0, config), trainer
+
+
+def take_steps(learner, positions, overrides=None):
+    for position in positions:
+        learner.apply_step(Step(np.ones(2, np.float32), position, 0, overrides=overrides or {}))
+
+
+@pytest.mark.parametrize(
+    ("batch_size", "starts", "cursor"), [(3, [40, 44], 12), (8, [40, 48], 14), (9, [40, 52], 16)]
+)
+def test_a_changed_batch_has_its_size_and_repeats_no_row(batch_size, starts, cursor):
+    (learner, trainer), overrides = create_recording_learner(), {"training.batch_size": batch_size}
+    settings = ProtocolSettings(rounds=9, local_steps=2, batch_size=4).apply_overrides(overrides)
+    task = GradientTask(10, settings.local_steps, 0, overrides=overrides)
+    assert learner.compute_gradient(task).next_step_index == 10 + settings.local_steps == cursor
+    assert trainer.batches == [list(range(start, start + batch_size)) for start in starts]
+
+
+def test_a_step_has_the_rate_of_a_job_with_the_changed_keys():
+    learner, _ = create_recording_learner(rounds=10, warmup_fraction=0)
+    overrides = {"training.learning_rate": 0.25, "training.rounds": 40}
+    take_steps(learner, [30], overrides)
+    assert learner.get_parameters()[0] == -0.25 * (1 - 30 / 40)
+    assert learner.compute_gradient(GradientTask(0, 1, 30, overrides=overrides)).rate == 0.125
+
+
+@pytest.mark.parametrize("schedule", ["linear", "constant"])
+def test_a_continuous_rate_is_constant_between_the_warm_up_and_the_decay(schedule):
+    config = TrainingConfig(mode="continuous", rounds=10**6, learning_rate=1.0, schedule=schedule)
+    positions = [40, 5000, 10**6 - 400, 10**6 - 100, 10**6]
+    assert [compute_learning_rate(config, position) for position in positions] == [1, 1, 1, 0.25, 0]
+
+
+def test_the_average_lags_by_half_of_the_decay_and_is_part_of_the_state():
+    settings = {"mode": "continuous", "rounds": MAX_ROUNDS, "schedule": "constant"}
+    (learner, _), (restarted, _) = (create_recording_learner(**settings) for _ in range(2))
+    take_steps(learner, range(3003))
+    state = learner.save_state()
+    state = LearnerState(state.parameters, [b"".join(state.optimizer_parts)])
+    assert np.array_equal(get_average(state), learner.average)
+    restarted.load_state(state)
+    for item in (learner, restarted):
+        take_steps(item, range(3003, 4000))
+
+    assert np.array_equal(restarted.average, learner.average)
+    lag_rounds = (learner.average - learner.get_parameters()) / 0.5
+    np.testing.assert_allclose(lag_rounds, 200, rtol=0.05)

@@ -1,0 +1,151 @@
+"""What "set", "finish" and the continuous mode do to the ledger."""
+
+import pytest
+
+from gradmesh.protocol import MAX_ROUNDS, Validation, is_job_over
+from gradmesh.protocol.progress.ledger import RestoreUpdate, StepUpdate
+from tests.progress.logs import JobLog
+
+ROUNDS, RATE = "training.rounds", "training.learning_rate"
+
+
+def create_continuous_log(worker_count=6):
+    log = JobLog(worker_count, 1, is_continuous=True, decay_rounds=100)
+    log.settings = log.settings.apply_overrides({ROUNDS: MAX_ROUNDS})
+    return log
+
+
+def finish_job(log, absent=()):
+    while not log.plan.is_final:
+        log.append_round(absent, rate=0.1)
+    return log.summarize_weights()
+
+
+def test_a_setting_applies_from_the_step_after_its_entry_and_outlasts_a_restore():
+    log = JobLog()
+    log.append_rounds(100)
+    model_number = log.plan.model_number
+    log.append_amendment("set", overrides={RATE: 0.5, "training.local_steps": 3})
+    assert log.plan.min_model_number > model_number
+    log.append_rounds(10)
+    log.append_amendment("restore", checkpoint_index=64)
+    log.append_rounds(10)
+
+    rates = [item.overrides.get(RATE) for item in log.updates if isinstance(item, StepUpdate)]
+    assert rates == 100 * [None] + 20 * [0.5]
+    assert log.plan.get_cursor(0) == 64 + 3 * 10
+
+
+@pytest.mark.parametrize(("rounds", "expected"), [(101, 101), (1500, 1500), (100, 130), (1, 130)])
+def test_a_length_that_the_job_has_passed_ends_it_after_a_decay(rounds, expected):
+    log = JobLog(decay_rounds=30)
+    log.append_rounds(100)
+    log.append_amendment("set", overrides={ROUNDS: rounds})
+    assert finish_job(log).missing_workers == ()
+    assert log.plan.round == expected
+
+
+def test_a_second_finish_does_not_move_the_end():
+    log = create_continuous_log()
+    for _ in range(2):
+        log.append_rounds(40)
+        log.append_amendment("finish")
+    finish_job(log)
+    assert log.plan.round == 140
+
+
+def test_a_restore_of_a_later_position_than_the_new_end_finishes_there():
+    log = JobLog()
+    log.append_rounds(140)
+    log.append_amendment("restore", checkpoint_index=64)
+    log.append_amendment("set", overrides={ROUNDS: 100})
+    log.append_amendment("restore", checkpoint_index=128)
+    finish_job(log)
+    assert log.plan.position == 128
+
+
+def test_only_more_rounds_reopen_a_finished_job():
+    log = JobLog(rounds=100)
+    finish_job(log)
+    for action, overrides in [("set", {RATE: 0.1}), ("set", {ROUNDS: 50}), ("finish", {})]:
+        log.sign_amendment(action, overrides=overrides)
+        assert is_job_over(log.ledger, log.membership)
+        log.append_entry()
+        assert log.plan.is_final
+    log.sign_amendment("set", overrides={ROUNDS: 150})
+    assert not is_job_over(log.ledger, log.membership)
+    log.append_entry()
+    assert log.plan.needs_gradients and not log.plan.is_final
+    finish_job(log)
+    assert (log.plan.round, log.plan.checkpoints[-1].position) == (150, 150)
+
+
+def test_an_extension_that_validates_worse_returns_to_the_former_result():
+    def run_job(loss):
+        while not log.plan.is_final:
+            validations = dict.fromkeys(range(6), Validation(loss, 1.0))
+            log.append_round(rate=0.1, validations=validations if log.plan.needs_validation else {})
+
+    log = JobLog(rounds=100, validation_rounds=20)
+    run_job(0.9)
+    result = log.plan.checkpoints[-1].certified
+    log.append_amendment("set", overrides={ROUNDS: 160})
+    run_job(1.5)
+    assert [item for item in log.updates if isinstance(item, RestoreUpdate)] == [(result,)]
+
+
+def test_a_debt_from_a_higher_rate_is_repaid_or_named():
+    log = JobLog(rounds=1000, has_row_owners=True)
+    log.append_rounds(100)
+    log.append_rounds(50, absent=[2])
+    log.append_amendment("set", overrides={RATE: 0.25})
+    while not log.plan.is_final:
+        log.append_round(rate=0.25 * (1 - log.plan.position / 1000))
+    assert log.summarize_weights().missing_workers == ()
+    assert log.compute_shares()[2] > 0.98
+
+
+@pytest.mark.parametrize("worker_count", [3, 40])
+@pytest.mark.parametrize("absent_count", [50, 300])
+def test_a_continuous_worker_has_its_weight_after_as_many_steps_as_it_missed(
+    worker_count, absent_count
+):
+    log = create_continuous_log(worker_count)
+    log.append_rounds(1000)
+    log.append_rounds(absent_count, absent=[1])
+    assert log.summarize_weights().applied_weights[1] < 0.01
+    log.append_rounds(absent_count - 5)
+    assert log.summarize_weights().missing_workers == (1,)
+    log.append_rounds(5)
+    assert log.summarize_weights().missing_workers == ()
+    assert log.plan.round == log.plan.position == 1000 + 2 * absent_count
+    assert not log.plan.weight_factors and not log.events
+
+
+def test_a_finish_names_a_worker_that_has_just_returned_and_repeats_no_round():
+    log = create_continuous_log()
+    log.append_rounds(500)
+    log.append_rounds(200, absent=[4])
+    log.append_amendment("finish")
+    assert finish_job(log).missing_workers == (4,)
+    assert log.plan.round == 800
+
+
+def test_a_successor_takes_over_the_missed_steps_of_a_continuous_worker():
+    log = create_continuous_log()
+    log.append_rounds(200)
+    log.append_rounds(100, absent=[5])
+    log.append_amendment("remove", 5)
+    log.append_amendment("add", 6, predecessor_index=5)
+    log.append_rounds(90)
+    assert log.summarize_weights().missing_workers == (6,)
+    log.append_rounds(10)
+    assert log.summarize_weights().missing_workers == ()
+
+
+def test_a_continuous_job_retains_a_bounded_number_of_checkpoints():
+    log = create_continuous_log()
+    for index in range(100):
+        log.append_rounds(90)
+        log.append_rounds(10, absent=[index % 6])
+        assert len(log.plan.checkpoints) <= 11

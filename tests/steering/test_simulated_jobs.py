@@ -1,0 +1,107 @@
+"""Changed settings under faults, on the simulator."""
+
+import numpy as np
+import pytest
+
+from gradmesh.optimizers.config import TrainingConfig
+from gradmesh.protocol import MAX_ROUNDS, Amendment, Member
+from gradmesh.simulation.faults import Pause
+from gradmesh.simulation.weight_test import QuadraticLearner, create_topology
+from gradmesh.training.defaults import resolve_training_defaults
+from tests.protocol.cluster import TOPOLOGIES as SMALL_TOPOLOGIES
+from tests.protocol.cluster import (
+    assert_equal_weights,
+    count_rounds,
+    create_simulator,
+    find_leader,
+    get_final_state,
+    list_events,
+    list_nodes,
+    run_to_position,
+    run_until,
+)
+from tests.protocol.operations import amend_job, start_workers, stop_workers
+
+ROUNDS, RATE = "training.rounds", "training.learning_rate"
+TOPOLOGIES = SMALL_TOPOLOGIES | {"twenty": create_topology([10, 10])}
+
+
+def change_job(simulator, action="set", overrides=None):
+    """The simulator hands the amendment to one worker."""
+    version, member = simulator.membership.version + 1, Member(0, "site-0")
+    amendment = Amendment(version, action, member, overrides=overrides or {})
+    simulator.scenario.amendments.append((-1, amendment))
+    simulator.step()
+
+
+@pytest.mark.parametrize("topology", ["flat", "twenty", "chain"])
+def test_every_learner_changes_its_rate_at_one_position(topology, monkeypatch):
+    rates, apply_step = {}, QuadraticLearner.apply_step
+
+    def record_step(learner, step):
+        rates.setdefault(step.position, set()).add(step.overrides.get(RATE))
+        apply_step(learner, step)
+
+    monkeypatch.setattr(QuadraticLearner, "apply_step", record_step)
+    training = resolve_training_defaults(TrainingConfig(mode="continuous", decay_rounds=150), [])
+    simulator = create_simulator(
+        TOPOLOGIES[topology],
+        MAX_ROUNDS,
+        messages={"loss_rate": 0.02},
+        training=training,
+        added_worker_count=1,
+    )
+    run_to_position(simulator, 20)
+    stop_workers(simulator, [3])
+    change_job(simulator, overrides={RATE: 0.03})
+    run_to_position(simulator, 40)
+    start_workers(simulator, [3])
+    amend_job(simulator, "add", len(simulator.membership.members))
+    run_to_position(simulator, 100)
+    stop_workers(simulator, [1])
+    change_job(simulator, "finish")
+    start_workers(simulator, [1])
+    simulator.run_until_finished()
+
+    assert_equal_weights(simulator)
+    first = min(position for position in rates if 0.03 in rates[position])
+    assert 20 <= first < 40
+    assert all(rates[position] == {0.03 if position >= first else None} for position in rates)
+    assert 250 <= get_final_state(simulator).plan.round == max(rates) + 1 < 270
+    assert not list_events(simulator, "repeat")
+
+
+@pytest.mark.parametrize("topology", ["pair", "flat", "twenty"])
+@pytest.mark.parametrize("has_exited", [False, True])
+def test_a_finished_job_continues_with_more_rounds(topology, has_exited):
+    simulator = create_simulator(TOPOLOGIES[topology], 100)
+    simulator.run_until_finished()
+    former_model, workers = simulator.get_final_models()[0], simulator.workers
+    if has_exited:
+        run_until(simulator, lambda: not list_nodes(simulator))
+    change_job(simulator, overrides={ROUNDS: 200})
+    if has_exited:
+        stop_workers(simulator, workers)
+        for worker in workers.values():
+            worker.last_status = None
+        start_workers(simulator, workers)
+    run_to_position(simulator, 150)
+    assert not any(
+        node.is_finished or node.completion.finished_mask for node in list_nodes(simulator)
+    )
+    simulator.run_until_finished()
+
+    assert_equal_weights(simulator)
+    assert {worker.read_state().committed.plan.round for worker in workers.values()} == {200}
+    assert not np.array_equal(simulator.get_final_models()[0], former_model)
+
+
+@pytest.mark.parametrize(("timeout", "is_replaced"), [(0.5, True), (20, False)])
+def test_a_changed_timeout_decides_when_a_paused_leader_is_replaced(timeout, is_replaced):
+    initial = {"liveness_timeout_seconds": 10 / timeout, "reroute_rounds": 10**6}
+    simulator = create_simulator("flat", 10**6, network=initial)
+    run_to_position(simulator, 10)
+    change_job(simulator, overrides={"network.liveness_timeout_seconds": timeout})
+    run_to_position(simulator, 40)
+    stop_workers(simulator, [find_leader(simulator)], Pause)
+    assert (count_rounds(simulator, 3) > 5) == is_replaced
