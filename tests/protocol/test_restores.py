@@ -165,7 +165,7 @@ def test_a_returned_worker_has_its_result_although_the_rates_are_unknown():
 
 @pytest.mark.parametrize("departures", [[], [create_kill(5, 0.052)]])
 def test_a_short_absence_before_an_unknown_drop_of_the_rate_is_repaired(monkeypatch, departures):
-    def get_rate(learner, position):
+    def get_rate(learner, position, overrides=None):
         return 0.05 if position < 155 else 5e-4
 
     def apply_step(learner, step):
