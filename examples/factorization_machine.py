@@ -37,7 +37,7 @@ class FactorizationMachine:
 
     def compute_gradient(self, parameters: FloatVector, batch: Batch) -> tuple[float, FloatVector]:
         logits, other_factors = self._compute_logits(parameters, batch)
-        loss, residuals = compute_log_loss(logits, batch.labels)
+        loss, residuals = compute_log_loss(logits, batch.labels, batch.weights)
         penalty, gradient = self._penalty.compute_gradient(parameters)
         tensors = self.layout.split_vector(gradient)
         tensors["numeric"] += residuals @ batch.numeric

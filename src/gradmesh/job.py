@@ -217,7 +217,11 @@ def _list_contradictions(job: Job, document: dict[str, Any]) -> dict[str, bool]:
         message = 'tracking.overlap is not available with model.kind = "external"; remove it'
         rules[message] = job.tracking.overlap
         training_keys = ("rounds", "local_steps", "scheduler_rounds", "seed")
-        data_keys = set(DataConfig.__struct_fields__) - {"holdout", "rescan_seconds"}
+        data_keys = set(DataConfig.__struct_fields__) - {
+            "holdout",
+            "rescan_seconds",
+            "weight_column",
+        }
         used_keys = {"data": data_keys, "model": ("kind",), "training": training_keys}
         for table, keys in used_keys.items():
             for key in document.get(table, {}):

@@ -35,6 +35,7 @@ class DataConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_onl
         label: The column to predict.
         id_column: The column that identifies a row, and so decides whether it is validated on.
             It is a feature only if `categorical` or `numeric` lists it. None detects it.
+        weight_column: The column with a row's weight in the loss. It is no feature.
         time_column: The column with the time of a row. A row's age is measured from the newest
             row of its shard. The column is a feature unless `ignore` lists it.
         window: The age from which a row is no longer trained on.
@@ -54,6 +55,7 @@ class DataConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_onl
     holdout: str | None = None
     label: str = "label"
     id_column: Annotated[str, msgspec.Meta(min_length=1)] | None = None
+    weight_column: Annotated[str, msgspec.Meta(min_length=1)] | None = None
     time_column: Annotated[str, msgspec.Meta(min_length=1)] | None = None
     window: str | None = None
     label_delay: str | None = None
@@ -105,6 +107,7 @@ class DataConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_onl
             "categorical": self.categorical or (),
             "numeric": self.numeric,
             "ignore": self.ignore,
+            "weight_column": (self.weight_column,) if self.weight_column else (),
         }
         roles: dict[str, str] = {}
         for role, names in declarations.items():
@@ -115,16 +118,16 @@ class DataConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_onl
                         f"column {name!r} is in both data.{first_role} and data.{role}; "
                         "remove it from one of them"
                     )
-        if (
-            self.id_column
-            and roles.setdefault(normalize_name(self.id_column), "id_column") == "label"
-        ):
-            raise ValueError(
-                f"column {self.id_column!r} is both data.label and data.id_column; "
-                "name a column that identifies a row"
-            )
+        if self.id_column:
+            role = roles.setdefault(normalize_name(self.id_column), "id_column")
+            if role in ("label", "weight_column"):
+                raise ValueError(
+                    f"column {self.id_column!r} is both data.{role} and data.id_column; "
+                    "name a column that identifies a row"
+                )
         return roles
 
     def list_row_columns(self) -> list[str]:
         """Return the normalized names of the columns that training reads beside the features."""
-        return [normalize_name(name) for name in (self.label, self.time_column) if name]
+        names = self.label, self.time_column, self.weight_column
+        return [normalize_name(name) for name in names if name]

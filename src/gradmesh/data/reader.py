@@ -108,15 +108,15 @@ def _read_raw_path(
 def encode_training_chunk(
     chunk: dict[str, Column], encoding: FeatureEncoding, config: DataConfig | None = None
 ) -> Batch:
-    """With `config.label_delay`, a missing label is NaN. With a time column, rows have times."""
+    """With `config.label_delay`, a missing label is NaN."""
     has_delay = config is not None and config.label_delay is not None
     labels = values.parse_labels(chunk[normalize_name(encoding.label)], may_be_missing=has_delay)
-    batch = replace(_encode_features(chunk, encoding), labels=labels)
+    times = weights = None
     if config and config.time_column:
-        return replace(
-            batch, times=values.parse_row_times(chunk[normalize_name(config.time_column)])
-        )
-    return batch
+        times = values.parse_row_times(chunk[normalize_name(config.time_column)])
+    if config and config.weight_column:
+        weights = values.parse_weights(chunk[normalize_name(config.weight_column)])
+    return replace(_encode_features(chunk, encoding), labels=labels, times=times, weights=weights)
 
 
 def _encode_features(chunk: dict[str, Column], encoding: FeatureEncoding) -> Batch:

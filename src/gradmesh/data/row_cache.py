@@ -28,23 +28,49 @@ _FILE_PREFIX = "rows-"
 
 
 def pack_rows(batch: Batch) -> Rows:
-    """Return the rows of `batch` as one matrix. The label's lowest bit is `is_withheld`."""
-    labels = batch.labels.view(np.int32)[:, None]
+    """Return the rows of `batch` as one matrix. The lowest bit of a label is `is_withheld`.
+
+    With weights, the label's word has the weight, and the label is its sign bit.
+    """
+    labels = batch.labels
+    if batch.weights is not None:
+        labels = np.copysign(batch.weights, 0.5 - labels)
+    words = labels.view(np.int32) & ~1
     if batch.is_withheld is not None:
-        labels = labels | batch.is_withheld[:, None]
-    return np.hstack([batch.numeric.view(np.int32), batch.categorical, labels])
+        words |= batch.is_withheld
+    return np.hstack([batch.numeric.view(np.int32), batch.categorical, words[:, None]])
 
 
-def unpack_rows(rows: Rows, numeric_count: int, order: NDArray[np.int64] | None = None) -> Batch:
-    """Invert `pack_rows` for `rows[order]`. The result shares no memory with `rows`."""
-    return Batch(*split_rows(rows, numeric_count, order))
+def unpack_rows(
+    rows: Rows,
+    numeric_count: int,
+    order: NDArray[np.int64] | None = None,
+    *,
+    has_roles: bool = False,
+    mean_weight: float | None = None,
+) -> Batch:
+    """Invert `pack_rows` for `rows[order]`. The result shares no memory with `rows`.
+
+    Args:
+        mean_weight: The divisor of the weights, if the rows have any.
+    """
+    numeric, categorical, labels = split_rows(rows, numeric_count, order)
+    is_withheld = weights = None
+    if has_roles:
+        words = labels.view(np.int32)
+        labels, is_withheld = (words & ~1).view(np.float32), (words & 1).astype(np.bool_)
+    if mean_weight is not None:
+        labels, weights = (
+            np.signbit(labels).astype(np.float32),
+            np.abs(labels) / np.float32(mean_weight),
+        )
+    return Batch(numeric, categorical, labels, is_withheld, weights=weights)
 
 
-def unpack_roles(batch: Batch) -> Batch:
-    """Complete `unpack_rows` for rows that were packed with `is_withheld`."""
-    words = batch.labels.view(np.int32)
-    labels = (words & ~1).view(np.float32)
-    return Batch(batch.numeric, batch.categorical, labels, (words & 1).astype(np.bool_))
+def compute_mean_weight(rows: Rows) -> float:
+    """Return 1 unless some of `rows` have a weight."""
+    total = np.abs((rows[:, -1] & ~1).view(np.float32)).sum(dtype=np.float64)
+    return float(total / len(rows)) if total else 1.0
 
 
 class RowCache:

@@ -40,8 +40,8 @@ from gradmesh.data.row_cache import (
     RowCache,
     RowReader,
     Rows,
+    compute_mean_weight,
     pack_rows,
-    unpack_roles,
     unpack_rows,
 )
 from gradmesh.data.row_roles import RowRoles
@@ -72,6 +72,7 @@ class _Window(NamedTuple):
     positions: range
     rows: Rows
     order: NDArray[np.int64]
+    mean_weight: float | None
 
     def get_indexes(self, position: int, stop: int) -> NDArray[np.int64]:
         start = self.positions.start
@@ -91,7 +92,8 @@ class ShardSampler:
             5 MiB for each process, and suits only a process without threads of a user's program.
         previous: A sampler over earlier files. Those that are unchanged are not read again.
         roles: Sets `Batch.is_withheld`. The batches still have all rows.
-        config: The job's table, for its time window.
+        config: The job's table, for its time window and its weights.
+        mean_weight: The divisor of the weights. The default is their mean in the shard.
 
     Attributes:
         window_rows: The selected rows. It is another object after each change of the window.
@@ -112,11 +114,15 @@ class ShardSampler:
         previous: "ShardSampler | None" = None,
         roles: RowRoles | None = None,
         config: DataConfig | None = None,
+        mean_weight: float | None = None,
     ) -> None:
         self._path = path
         self._encoding = encoding
         self._roles = roles
-        self._numeric_count = encoding.numeric_count
+        self._mean_weight = mean_weight
+        self._unpack_rows = partial(
+            unpack_rows, numeric_count=encoding.numeric_count, has_roles=bool(roles)
+        )
         self._width = encoding.numeric_count + encoding.categorical_count + 1
         self._batch_size = batch_size
         self._seed = seed
@@ -138,24 +144,22 @@ class ShardSampler:
 
     def read_batch(self, step_index: int) -> Batch:
         """Return the minibatch for `step_index`: the whole shard if it has too few rows."""
-        batch = self._read_rows(step_index)
-        return unpack_roles(batch) if self._roles else batch
-
-    def has_row_identity(self, file: DataFile) -> bool:
-        return self._roles is not None and self._roles.has_identity(file, self._encoding)
-
-    def _read_rows(self, step_index: int) -> Batch:
-        if self.row_count <= self._batch_size and isinstance(self._all_rows, np.ndarray):
-            return unpack_rows(self._all_rows, self._numeric_count)
+        if self.row_count <= self._batch_size and isinstance(rows := self._all_rows, np.ndarray):
+            return self._unpack_rows(rows, mean_weight=self._get_mean_weight(rows))
         position = step_index * self._batch_size
         stop = position + self._batch_size
         parts = []
         while position < stop:
             window = self._windows.get_part(position)
             indexes = window.get_indexes(position, stop)
-            parts.append(unpack_rows(window.rows, self._numeric_count, indexes))
+            parts.append(
+                self._unpack_rows(window.rows, order=indexes, mean_weight=window.mean_weight)
+            )
             position += len(indexes)
         return parts[0] if len(parts) == 1 else concatenate_batches(parts)
+
+    def has_row_identity(self, file: DataFile) -> bool:
+        return self._roles is not None and self._roles.has_identity(file, self._encoding)
 
     def close(self) -> None:
         """End the prefetching, so that nothing writes to the cache directory any more."""
@@ -231,7 +235,15 @@ class ShardSampler:
             index, positions = _locate_part(sizes, positions.start, position)
             rows = rows.read_blocks(partition.get_items(index))
         generator = create_generator(self._seed, _ROW_STREAM, positions.start)
-        return _Window(positions, rows, generator.permutation(len(positions)))
+        return _Window(
+            positions, rows, generator.permutation(len(positions)), self._get_mean_weight(rows)
+        )
+
+    def _get_mean_weight(self, rows: Rows) -> float | None:
+        """`rows` are all of the shard's, or a sample of them."""
+        if self._config.weight_column is None:
+            return None
+        return self._mean_weight or compute_mean_weight(rows)
 
     def _load_segment(self, position: int) -> _Segment:
         epoch_index = position // self.row_count

@@ -50,7 +50,7 @@ from gradmesh.data.shard_fingerprint import ShardFingerprint, compute_shard_fing
 from gradmesh.data.shard_id import ShardLocation, locate_shard
 from gradmesh.data.shards import list_data_files
 from gradmesh.data.time_window import read_source_chunks, select_window_rows
-from gradmesh.data.values import parse_labels
+from gradmesh.data.values import parse_labels, parse_weights
 from gradmesh.errors import InputError
 
 CLIP_LIMIT = 10.0
@@ -76,6 +76,7 @@ class ShardStatistics(msgspec.Struct, frozen=True, kw_only=True):
     fingerprint: ShardFingerprint = ()
     location: ShardLocation = ShardLocation()
     sample: RowSample = RowSample()
+    weight_sum: float = 0.0
 
 
 def compute_statistics(
@@ -105,7 +106,7 @@ def compute_statistics(
     )
     profilers: dict[str, ColumnProfiler] = {}
     files_with_rows: dict[str, DataFile] = {}
-    row_count = positive_count = 0
+    row_count, positive_count, weight_sum = 0, 0, 0.0
     window_rows = select_window_rows(list_data_files(path), config, Memo())
     if window_rows.problems:
         raise InputError(window_rows.problems[0])
@@ -113,6 +114,9 @@ def compute_statistics(
         file = source.file
         for chunk in read_source_chunks(source, selection, config):
             labels = parse_labels(chunk.pop(normalize_name(config.label)))
+            if config.weight_column:
+                weights = parse_weights(chunk.pop(normalize_name(config.weight_column)))
+                weight_sum += float(weights.sum(dtype=float))
             if id_column and roles[id_column] in ("id_column", "ignore"):
                 normalize_keys(chunk.pop(id_column))
             if time_name in unused_names:
@@ -140,6 +144,10 @@ def compute_statistics(
             f'{path}: no row is older than data.label_delay = "{config.label_delay}" and within '
             "data.window, measured from the shard's newest row; add older rows, or change the keys"
         )
+    if config.weight_column and row_count and not weight_sum:
+        raise InputError(
+            f"{path}: column {config.weight_column!r} is 0 in every row; correct data.weight_column"
+        )
     columns = {
         name: profilers[name].build_statistics(f"{path}: column {name!r}", config.bucket_limit)
         for name in sorted(profilers)
@@ -149,6 +157,7 @@ def compute_statistics(
         path=str(path),
         row_count=row_count,
         positive_count=positive_count,
+        weight_sum=weight_sum,
         columns=columns,
         sample=sample_rows(list(files_with_rows.values()), config, kinds),
         fingerprint=compute_shard_fingerprint(list(files_with_rows.values())),
@@ -232,6 +241,15 @@ def detect_row_identity(
         if not _is_row_number(name, shards) or (is_key_name(name) and not column.decrease_count)
     ]
     return choose_identity([shard.sample for shard in shards], config, encoding, unique_keys)
+
+
+def compute_common_mean_weight(
+    statistics: Sequence[ShardStatistics], config: DataConfig
+) -> float | None:
+    """Return None unless the weights of different shards are comparable."""
+    if config.weight_column is None or config.weighting == "workers":
+        return None
+    return sum(s.weight_sum for s in statistics) / sum(s.row_count for s in statistics)
 
 
 def merge_frequencies(

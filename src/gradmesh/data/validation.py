@@ -119,14 +119,21 @@ class ShardSplit:
         rows = concatenate_batches([select_rows(batch, _get_mask(batch)) for batch in batches])
         # `read_training_rows` trains on a shard that has no other rows.
         content = pack_rows(rows).tobytes() if len(rows.labels) < source.row_count else b""
-        return ValidationRecord(content, rows.numeric.shape[1], rows.categorical.shape[1])
+        return ValidationRecord(
+            content,
+            rows.numeric.shape[1],
+            rows.categorical.shape[1],
+            has_weights=rows.weights is not None,
+        )
 
     def _use_record(self, record: ValidationRecord) -> None:
         self._record = record
         content = record.rows if record.is_trusted else b""
         width = record.numeric_count + record.categorical_count + 1
         rows = np.frombuffer(content, np.int32).reshape(-1, width)
-        self.validation_rows = unpack_rows(rows, record.numeric_count)
+        self.validation_rows = unpack_rows(
+            rows, record.numeric_count, mean_weight=1.0 if record.has_weights else None
+        )
         self.revision = xxhash.xxh32_intdigest(content) >> 1
         if self._store and not record.is_trusted and not self._is_reported:
             self._is_reported = True
@@ -147,7 +154,7 @@ def iterate_first_rows(source: CountedSource, max_row_count: int) -> Iterator[Ba
     for step_index in itertools.count():
         batch = source.read_batch(step_index)
         if len(batch.labels) >= remaining_count:
-            yield slice_batch(batch, remaining_count)
+            yield slice_batch(batch, slice(remaining_count))
             return
         remaining_count -= len(batch.labels)
         yield batch
@@ -160,7 +167,7 @@ def read_training_rows(source: BatchSource, step_index: int) -> Batch:
         rows = select_rows(batch, ~_get_mask(batch))
         if len(rows.labels) or not len(batch.labels):
             return rows
-    return Batch(batch.numeric, batch.categorical, batch.labels)
+    return select_rows(batch, _get_mask(batch))
 
 
 def _get_times(source: CountedSource) -> TimeRange:

@@ -52,6 +52,7 @@ class ValidationRecord(Struct, frozen=True):
     has_renumbered_rows: bool = False
     has_removed_files: bool = False
     times: TimeRange = ALL_TIMES
+    has_weights: bool = False
 
     @property
     def is_trusted(self) -> bool:

@@ -110,6 +110,13 @@ def parse_labels(column: Column, *, may_be_missing: bool = False) -> NDArray[np.
     return labels.astype(np.float32)
 
 
+def parse_weights(column: Column) -> NDArray[np.float32]:
+    weights = parse_numbers(column)
+    problem = "data.weight_column is missing, infinite or negative; write a number of at least 0"
+    _reject_rows(column, ~(weights >= 0), problem)
+    return weights.astype(np.float32)
+
+
 def compute_max_row_time() -> float:
     """A later time, such as 9999-12-31, would move every other row out of the window."""
     return time.time() + _MAX_FUTURE_SECONDS

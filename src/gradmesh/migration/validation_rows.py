@@ -84,7 +84,7 @@ class StoredSplit:
 
     def _disable_validation(self) -> None:
         self._source = None
-        self.validation_rows, self.revision = slice_batch(self.validation_rows, 0), 1
+        self.validation_rows, self.revision = slice_batch(self.validation_rows, slice(0)), 1
         self._store.report_unknown_roles(
             "the shard has changed since an earlier release selected its validation rows, and "
             "any other row may have been trained on"

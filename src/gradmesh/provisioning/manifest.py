@@ -48,6 +48,7 @@ class Manifest(Struct, frozen=True, kw_only=True):
         has_buffers: Whether the model is a PyTorch module with floating-point buffers.
         row_identity: It selects the validation rows. Manifests of 0.5.0 and earlier have none.
         fixed_keys: The keys whose change a factory's own optimizer or scheduler would not follow.
+        mean_weight: The result of `compute_common_mean_weight`.
         gossip_job: The tables from which `job` was converted, if an earlier release signed them.
     """
 
@@ -72,6 +73,7 @@ class Manifest(Struct, frozen=True, kw_only=True):
     has_buffers: bool = False
     row_identity: RowIdentity | None = None
     fixed_keys: tuple[str, ...] = ()
+    mean_weight: float | None = None
     gossip_job: dict[str, Any] | None = None
 
     def create_protocol_settings(self) -> ProtocolSettings:

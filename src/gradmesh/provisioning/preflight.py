@@ -17,6 +17,7 @@ from gradmesh.data.reader import iterate_batches
 from gradmesh.data.shards import find_shards
 from gradmesh.data.statistics import (
     ShardStatistics,
+    compute_common_mean_weight,
     compute_statistics,
     compute_statistics_in_children,
     detect_row_identity,
@@ -47,7 +48,11 @@ from gradmesh.training.defaults import (
 from gradmesh.training.factory import EXTERNAL_MODEL_MESSAGE, create_example_batch, create_trainer
 from gradmesh.training.model_file import load_model
 from gradmesh.training.regularization import resolve_l2
-from gradmesh.training.trainer_checks import check_trainer, compute_checked_gradient
+from gradmesh.training.trainer_checks import (
+    check_trainer,
+    check_use_of_weights,
+    compute_checked_gradient,
+)
 from gradmesh.training.validation_limits import measure_loss_scale
 from gradmesh.training.warm_start import inherit_architecture, transfer_parameters
 
@@ -122,6 +127,8 @@ def check_job(
         trainer = create_trainer(job.model, encoding)
         if job.model.factory:
             check_trainer(trainer, job.model, encoding)
+            if job.data.weight_column:
+                check_use_of_weights(trainer, encoding)
     layout = trainer.layout
     row_counts, given_keys = tuple(s.row_count for s in shards), document.get("training", {})
     training = resolve_local_steps(
@@ -150,6 +157,7 @@ def check_job(
         model_layout=layout.compute_fingerprint(),
         has_buffers=getattr(trainer, "has_buffers", False),
         bucket_frequencies=merge_frequencies(shards, job.data, encoding),
+        mean_weight=compute_common_mean_weight(shards, job.data),
         row_identity=detect_row_identity(shards, job.data, encoding),
     )
     if not job.model.factory:

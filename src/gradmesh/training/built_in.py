@@ -57,7 +57,7 @@ class BuiltInTrainer(ABC):
 
     def compute_loss(self, parameters: FloatVector, batch: Batch) -> float:
         logits = self._compute_logits(self.layout.split_vector(parameters), batch)
-        return compute_log_loss(logits, batch.labels)[0]
+        return compute_log_loss(logits, batch.labels, batch.weights)[0]
 
     def predict(self, parameters: FloatVector, batch: Batch) -> FloatVector:
         tensors = self.layout.split_vector(parameters)

@@ -7,7 +7,7 @@ from typing import Protocol, cast, runtime_checkable
 import numpy as np
 
 from gradmesh.arrays import FloatVector
-from gradmesh.data.batch import Batch, BatchSource
+from gradmesh.data.batch import Batch, BatchSource, split_batch
 from gradmesh.data.validation import Split
 from gradmesh.optimizers import Optimizer
 from gradmesh.optimizers.ownership import RowOwnership
@@ -117,9 +117,8 @@ class _Validator:
     def validate_model(
         self, parameters: FloatVector, reference: ReferenceModel | None
     ) -> Validation | None:
-        rows, revision, size = self._split.validation_rows, self._split.revision, self._batch_size
-        parts = [slice(start, start + size) for start in range(0, len(rows.labels), size)]
-        batches = [Batch(rows.numeric[p], rows.categorical[p], rows.labels[p]) for p in parts]
+        revision = self._split.revision
+        batches = split_batch(self._split.validation_rows, self._batch_size)
         if not batches:
             return None
         loss = self._compute_mean_loss(parameters, batches)

@@ -37,7 +37,9 @@ class LogisticTrainer(BuiltInTrainer):
     def _backpropagate(
         self, tensors: Tensors, batch: Batch, gradients: Tensors
     ) -> tuple[float, FloatVector]:
-        loss, residuals = compute_log_loss(self._compute_logits(tensors, batch), batch.labels)
+        loss, residuals = compute_log_loss(
+            self._compute_logits(tensors, batch), batch.labels, batch.weights
+        )
         numeric, bias = gradients["numeric.weight"], gradients["bias"]
         numeric += residuals @ batch.numeric
         bias += residuals.sum()

@@ -2,7 +2,7 @@
 
 from collections.abc import Iterable
 from itertools import pairwise
-from typing import Annotated
+from typing import Annotated, Any
 
 import numpy as np
 from msgspec import Meta, Struct
@@ -97,18 +97,26 @@ class ScoreHistogram:
         """The number of rows added."""
         return int(self._calibration[:, 0].sum())
 
-    def add_scores(self, scores: FloatVector, labels: FloatVector) -> None:
-        """Add rows with the probabilities `scores` and the 0 or 1 `labels`."""
+    def add_scores(
+        self, scores: FloatVector, labels: FloatVector, weights: FloatVector | None = None
+    ) -> None:
+        """Add rows with the probabilities `scores` and the 0 or 1 `labels`.
+
+        With `weights`, counts are fractional, so the histogram has no record.
+        """
         scores = np.clip(scores.astype(np.float64), _PROBABILITY_MARGIN, 1 - _PROBABILITY_MARGIN)
+        factors: NDArray[Any] = (
+            np.ones(len(scores), np.int64) if weights is None else weights.astype(np.float64)
+        )
         log_positive, log_negative = np.log(scores), np.log1p(-scores)
         bins = (log_positive - log_negative + _MAXIMUM_LOGIT) * (_BINS_PER_LOGIT << _MAX_EXTRA_BITS)
-        counts = np.array([labels == 0, labels == 1], np.int64)
+        counts = np.array([labels == 0, labels == 1]) * factors
         self._add_bins(bins.astype(np.int64), counts, _MAX_EXTRA_BITS)
-        self._log_loss_sum -= float(np.where(labels, log_positive, log_negative).sum())
-        self._squared_error_sum += float(np.square(scores - labels).sum())
+        self._log_loss_sum -= float((factors * np.where(labels, log_positive, log_negative)).sum())
+        self._squared_error_sum += float((factors * np.square(scores - labels)).sum())
         indexes = np.searchsorted(_CALIBRATION_EDGES[1:-1], scores)
-        for sums, weights in zip(self._calibration.T, (None, scores, labels), strict=True):
-            sums += np.bincount(indexes, weights, _CALIBRATION_BIN_COUNT)
+        for sums, values in zip(self._calibration.T, (1, scores, labels), strict=True):
+            sums += np.bincount(indexes, factors * values, _CALIBRATION_BIN_COUNT)
 
     def create_record(self) -> HistogramRecord:
         label_counts = zip(*self._counts.tolist(), strict=True)
@@ -148,15 +156,15 @@ class ScoreHistogram:
 
     def compute_metrics(self) -> Metrics:
         """Return the metrics of the rows added, of which there must be at least one."""
-        row_count = self.row_count
+        row_count = float(self._calibration[:, 0].sum())
         negatives, positives = self._counts[:, ::-1]
         _, score_sums, label_sums = self._calibration.T
         has_both_labels = negatives.any() and positives.any()
         return Metrics(
-            row_count=row_count,
+            row_count=self.row_count,
             log_loss=self._log_loss_sum / row_count,
             brier_score=self._squared_error_sum / row_count,
-            positive_rate=int(positives.sum()) / row_count,
+            positive_rate=float(positives.sum()) / row_count,
             predicted_rate=float(score_sums.sum()) / row_count,
             calibration_error=float(np.abs(score_sums - label_sums).sum()) / row_count,
             **(_compute_ranking_metrics(negatives, positives) if has_both_labels else {}),

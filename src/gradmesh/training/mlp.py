@@ -50,7 +50,7 @@ class MlpTrainer(BuiltInTrainer):
     ) -> tuple[float, FloatVector]:
         layers, layer_gradients = _list_layers(tensors), _list_layers(gradients)
         inputs, logits = _compute_activations(tensors["embedding.weight"], layers, batch)
-        loss, residuals = compute_log_loss(logits, batch.labels)
+        loss, residuals = compute_log_loss(logits, batch.labels, batch.weights)
         layer_gradients[-1][1][0] += residuals.sum()
         delta = residuals[:, None]
         for index in reversed(range(len(layers))):

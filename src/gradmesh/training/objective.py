@@ -6,12 +6,22 @@ from functools import cached_property
 import numpy as np
 
 from gradmesh.arrays import FloatVector
-from gradmesh.kernels.steps import compute_log_loss
+from gradmesh.kernels import steps
 from gradmesh.training.layout import ParameterLayout
 
-__all__ = ["L2Penalty", "compute_log_loss", "compute_prior_logit", "compute_probabilities"]
-
 _MINIMUM_RATE = 1e-6
+
+
+def compute_log_loss(
+    logits: FloatVector, labels: FloatVector, weights: FloatVector | None = None
+) -> tuple[float, FloatVector]:
+    """Return the mean of each row's log loss times its weight, and the gradient by `logits`."""
+    loss, residuals = steps.compute_log_loss(logits, labels)
+    if weights is None:
+        return loss, residuals
+    residuals *= weights
+    losses = np.logaddexp(0, (1 - 2 * labels) * logits)
+    return float(np.mean(weights * losses, dtype=np.float64)), residuals
 
 
 def compute_probabilities(logits: FloatVector) -> FloatVector:

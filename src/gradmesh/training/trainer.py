@@ -26,6 +26,7 @@ class Trainer(Protocol):
     def compute_gradient(self, parameters: FloatVector, batch: Batch) -> tuple[float, FloatVector]:
         """Return the mean loss over `batch` plus the regularizer, and the gradient of that sum.
 
+        If `batch` has weights, each row's loss is multiplied by its weight.
         `batch` has at least one row. The gradient is a new array of the dtype of `parameters`,
         which the caller overwrites.
         """

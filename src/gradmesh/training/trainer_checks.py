@@ -1,5 +1,7 @@
 """Checks of what a custom `Trainer` returns."""
 
+import dataclasses
+
 import numpy as np
 from msgspec.structs import replace
 
@@ -58,6 +60,26 @@ def check_trainer(trainer: Trainer, config: ModelConfig, encoding: FeatureEncodi
             "the table in the factory, and name the trained model in model.initial"
         )
     trainer.predict(parameters, create_example_batch(encoding))
+
+
+def check_use_of_weights(trainer: Trainer, encoding: FeatureEncoding) -> None:
+    """A model that ignores `data.weight_column` would train on another objective."""
+    parameters, batch = trainer.create_parameters(0), create_example_batch(encoding)
+    batch.numeric[:] = 1
+
+    def compute_gradient(weight: float) -> FloatVector:
+        rows = dataclasses.replace(batch, weights=np.full(2, weight, np.float32))
+        return compute_checked_gradient(trainer, parameters, rows)[1]
+
+    # A model that draws random numbers has unequal gradients, unless the weights are 0.
+    gradient = compute_gradient(0)
+    if np.array_equal(gradient, compute_gradient(1)) or not np.allclose(
+        gradient, compute_gradient(0)
+    ):
+        raise InputError(
+            "the trainer's compute_gradient ignores batch.weights; multiply each row's loss by its "
+            "weight, or remove data.weight_column"
+        )
 
 
 def _has_stored_key_table(

@@ -156,7 +156,7 @@ def create_sampler(
 ) -> ShardSampler:
     training = manifest.job.training
     seed = training.seed * _SEED_STRIDE + index
-    options.setdefault("config", manifest.job.data)
+    options = {"config": manifest.job.data, "mean_weight": manifest.mean_weight} | options
     if "roles" not in options:
         row_count = manifest.row_counts[index] if index < len(manifest.row_counts) else 0
         options["roles"] = create_row_roles(manifest, row_count)

@@ -6,9 +6,10 @@ from collections.abc import Iterator
 from threading import Lock
 
 import numpy as np
+from msgspec.structs import replace
 
 from gradmesh.arrays import FloatVector
-from gradmesh.data.batch import Batch
+from gradmesh.data.batch import Batch, split_batch
 from gradmesh.data.growing_shard import EventWriter
 from gradmesh.data.validation import Split
 from gradmesh.monitoring.quality import Quality
@@ -103,11 +104,9 @@ class ScoringLearner:
         # Another model may write to its parameters, as PyTorch's Embedding with max_norm does.
         is_built_in = isinstance(self._trainer, BuiltInTrainer)
         copy = None if is_built_in else self._learner.get_parameters().copy()
-        for start in range(0, len(rows.labels), self._batch_size):
-            if start:
+        for batch in split_batch(rows, self._batch_size):
+            if scores:
                 yield False
-            part = slice(start, start + self._batch_size)
-            batch = Batch(rows.numeric[part], rows.categorical[part], rows.labels[part])
             parameters = self._learner.get_parameters() if copy is None else copy
             scores.append(predict_batch(self._trainer, parameters, batch))
         copy = parameters = np.empty(0, np.float32)
@@ -115,8 +114,10 @@ class ScoringLearner:
         yield True
 
 
-def _measure_quality(scores: FloatVector, rows: Batch) -> Quality:
+def _measure_quality(scores: FloatVector, rows: Batch) -> Quality | None:
+    if rows.weights is not None and not rows.weights.any():
+        return None
     histogram = ScoreHistogram()
-    histogram.add_scores(scores, rows.labels)
-    metrics = histogram.compute_metrics()
+    histogram.add_scores(scores, rows.labels, rows.weights)
+    metrics = replace(histogram.compute_metrics(), row_count=len(scores))
     return Quality(*(getattr(metrics, name) for name in Quality.__struct_fields__))

@@ -59,6 +59,8 @@ class SampledBackward:
         logits, variances = self._estimator.estimate_logits(rows, sizes.max(), has_same_model)
         labels = torch.tensor(rows.labels, device=logits.device)
         weights = torch.tensor(np.float32(1 / sizes).repeat(sizes), device=logits.device)
+        if rows.weights is not None:
+            weights *= torch.tensor(rows.weights, device=logits.device)
         # The root mean square of a small residual, if the logit's error is normal.
         residuals = ((logits + (1 - 2 * labels) * variances).sigmoid() - labels) * weights
         probabilities = compute_keep_probabilities(

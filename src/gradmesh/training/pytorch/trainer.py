@@ -32,7 +32,7 @@ from gradmesh.training.signatures import check_call
 
 OptimizerFactory = Callable[[nn.Module, TrainingConfig], Optimizer | Sequence[Optimizer]]
 SchedulerFactory = Callable[[Optimizer, TrainingConfig], LRScheduler]
-LossFunction = Callable[[Tensor, Tensor], Tensor]
+LossFunction = Callable[..., Tensor]
 
 _INPUT_NAMES = ("numeric", "categorical")
 
@@ -50,7 +50,8 @@ class TorchTrainer:
             is gradmesh's own optimizer, unless `create_scheduler` needs one of PyTorch's.
         create_scheduler: Called for each optimizer. The scheduler takes one step for each round.
             The default follows [training].
-        loss_function: Maps logits and labels to the mean loss.
+        loss_function: Maps logits and labels to the mean loss. With `data.weight_column`, it also
+            gets the keyword argument `weight`.
     """
 
     def __init__(
@@ -136,7 +137,7 @@ class TorchTrainer:
     def compute_loss(self, parameters: FloatVector, batch: Batch) -> float:
         """Return `loss_function` in evaluation mode, without the regularizer."""
         logits = self._evaluate_module(parameters, batch)
-        return float(self._loss_function(logits, torch.tensor(batch.labels, device=logits.device)))
+        return float(self._compute_batch_loss(logits, batch))
 
     def predict(self, parameters: FloatVector, batch: Batch) -> FloatVector:
         return compute_probabilities(self._evaluate_module(parameters, batch).cpu().numpy())
@@ -194,11 +195,21 @@ class TorchTrainer:
 
     def _run_backward(self, flat_module: FlatModule, batch: Batch) -> Tensor | float:
         """Set the gradients and return the loss."""
-        labels = torch.tensor(batch.labels, device=flat_module.device)
-        logits = _compute_logits(flat_module, batch)
-        loss = self._loss_function(logits, labels)
+        loss = self._compute_batch_loss(_compute_logits(flat_module, batch), batch)
         torch.autograd.backward(loss)
         return loss.detach()
+
+    def _compute_batch_loss(self, logits: Tensor, batch: Batch) -> Tensor:
+        labels = torch.tensor(batch.labels, device=logits.device)
+        if batch.weights is None:
+            return self._loss_function(logits, labels)
+        weights = torch.tensor(batch.weights, device=logits.device)
+        try:
+            return self._loss_function(logits, labels, weight=weights)
+        except TypeError as error:
+            raise InputError(
+                f"data.weight_column needs a loss_function(logits, labels, weight): {error}"
+            ) from error
 
 
 @contextmanager
