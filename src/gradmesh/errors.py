@@ -64,6 +64,10 @@ def find_os_error(error: BaseException) -> OSError | None:
     """Return the failed system call that a library reports as `error`, if any."""
     if not isinstance(error, OSError):
         return None
+    if "AWS Error" in (text := str(error)) and not error.errno:
+        is_denied = any(code in text for code in ("ACCESS_DENIED", "ACCESS_KEY", "SIGNATURE"))
+        remedy = "the AWS credentials, AWS_REGION and AWS_ENDPOINT_URL select the server"
+        return OSError(errno.EACCES if is_denied else errno.EIO, f"{text} ({remedy})")
     # PyArrow drops the errno of fstat().
     number = errno.EIO if "error stat()ing file" in str(error) else error.errno
     # EINVAL comes from an offset in a corrupt file.

@@ -12,6 +12,8 @@ from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
+from gradmesh.objects import find_object
+
 _ABSENCE_ERRORS = (errno.ENOENT, errno.ENOTDIR, errno.ELOOP)
 
 
@@ -41,6 +43,15 @@ def read_file(path: Path) -> bytes:
         return path.read_bytes()
 
 
+def read_range(path: Path, start: int, stop: int) -> bytes:
+    """Return fewer bytes if the file ends before `stop`."""
+    with path.open("rb") as stream:
+        if (size := stream.seek(0, os.SEEK_END)) <= start:
+            return b""
+        stream.seek(start)
+        return stream.read(min(stop, size) - start)
+
+
 def path_exists(path: Path) -> bool:
     return bool(_read_mode(path))
 
@@ -55,6 +66,8 @@ def is_regular_file(path: Path) -> bool:
 
 def resolve_path(path: Path) -> Path:
     """As `Path.resolve`, so `path` need not exist."""
+    if object_path := find_object(path):
+        return object_path
     with suppress_absence(), suppress(PermissionError):
         return Path(os.path.realpath(path, strict=True))
     return Path(os.path.realpath(path))
@@ -71,7 +84,9 @@ def resolve_directories(path: Path) -> Path:
 def list_children(directory: Path, name_pattern: str = "*") -> list[Path]:
     """Return the matching entries, including hidden ones. An absent `directory` has none."""
     with suppress_absence():
-        return [directory / name for name in fnmatch.filter(os.listdir(directory), name_pattern)]
+        prefix = find_object(directory)
+        names = prefix.list_names() if prefix else os.listdir(directory)
+        return [directory / name for name in fnmatch.filter(names, name_pattern)]
     return []
 
 
@@ -110,5 +125,5 @@ def _match_part(directory: Path, part: str) -> Iterator[Path]:
 
 def _read_mode(path: Path) -> int:
     with suppress_absence():
-        return os.stat(path).st_mode
+        return int((find_object(path) or path).stat().st_mode)
     return 0

@@ -14,12 +14,16 @@ from gradmesh.client.process_table import ProcessTable
 from gradmesh.data.shards import list_files
 from gradmesh.errors import InputError, translate_os_errors
 from gradmesh.paths import (
+    is_directory,
     path_exists,
     resolve_directories,
 )
 from gradmesh.provisioning.kit import MANIFEST_FILE_NAME
 from gradmesh.storage.files import create_directory, sync_directory, write_atomically
 from gradmesh.worker.model_output import MODEL_FILE_NAME
+
+_BLOCK_BYTES = 8 << 20
+_MAX_COMPARED_BYTES = 32 << 30
 
 
 class FileFingerprint(Struct, frozen=True):
@@ -30,11 +34,27 @@ class FileFingerprint(Struct, frozen=True):
 
 def fingerprint_file(path: Path, known: FileFingerprint | None = None) -> FileFingerprint:
     with translate_os_errors(path), path.open("rb") as file:
-        status = os.fstat(file.fileno())
+        status = path.stat()
         if known and (known.size, known.modified_ns) == (status.st_size, status.st_mtime_ns):
             return known
-        digest = hashlib.file_digest(file, "sha256").hexdigest()
-    return FileFingerprint(status.st_size, status.st_mtime_ns, digest)
+        digest = hashlib.sha256()
+        while block := file.read(_BLOCK_BYTES):
+            digest.update(block)
+    return FileFingerprint(status.st_size, status.st_mtime_ns, digest.hexdigest())
+
+
+def list_compared_files(shard: Path, job_document: dict[str, Any]) -> list[Path]:
+    """Return the files whose content a resumed run must still have.
+
+    With a time column, the files of a directory get late labels and expire. Such a directory, and
+    one that would take minutes to read, is identified as in a deployment.
+    """
+    files = list_files(shard)
+    if not is_directory(shard):
+        return files
+    with translate_os_errors(shard):
+        is_large = sum(file.stat().st_size for file in files) > _MAX_COMPARED_BYTES
+    return [] if is_large or "time_column" in job_document.get("data", {}) else files
 
 
 class RunRecord(Struct, frozen=True, kw_only=True):
@@ -120,10 +140,11 @@ class RunDirectory:
             return self.link_shard(index, data_path)
         shards, root, old_name = list(record.shards), record.job_directory, record.shards[index]
         if (path := resolve_directories(data_path)) != resolve_directories(Path(root, old_name)):
-            shards[index] = str(path).removeprefix(f"{root}/")
+            shards[index] = str(Path(*path.parts)).removeprefix(f"{root}/")
         files = {n: f for n, f in record.files.items() if not Path(n).is_relative_to(old_name)}
-        for file in list_files(Path(root, shards[index])):
-            name = str(file) if os.path.isabs(shards[index]) else str(file).removeprefix(f"{root}/")
+        for file in list_compared_files(Path(root, shards[index]), record.job_document):
+            name = str(Path(*file.parts))
+            name = name if os.path.isabs(shards[index]) else name.removeprefix(f"{root}/")
             files[name] = fingerprint_file(file, record.files.get(name))
         record = msgspec.structs.replace(record, shards=shards, files=files)
         return write_atomically(self.record_path, msgspec.json.encode(record))

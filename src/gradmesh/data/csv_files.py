@@ -7,7 +7,6 @@ meaning depend on the row order and differ between sites.
 import csv
 import io
 import itertools
-import os
 import re
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -23,6 +22,8 @@ from gradmesh.data.config import normalize_name
 from gradmesh.data.csv_escapes import convert_escapes, detect_escapes
 from gradmesh.data.data_file import DataFile
 from gradmesh.errors import InputError
+from gradmesh.objects import ObjectPath
+from gradmesh.paths import read_range
 
 _CODECS = {".gz": "gzip", ".bz2": "bz2", ".zst": "zstd", ".lz4": "lz4"}
 _DELIMITERS = ",;\t|"
@@ -63,19 +64,20 @@ def get_codec(file: DataFile) -> str | None:
 
 
 def open_decompressed(file: DataFile) -> pa.NativeFile:
-    # PyArrow expands a leading "~" of a relative path.
-    stream = pa.OSFile(str(file.path.absolute()))
     # Hadoop's format begins with a big-endian block length, and a frame with a nonzero byte.
-    if get_codec(file) == "lz4" and os.pread(stream.fileno(), 1, 0) == b"\0":
+    if get_codec(file) == "lz4" and read_range(file.path, 0, 1) == b"\0":
         raise InputError(
             f"{file}: the file has no LZ4 frame; Spark and Hadoop write another format under that "
             "suffix, so export it with gzip, or as Parquet"
         )
+    path, is_object = file.path, isinstance(file.path, ObjectPath)
+    # PyArrow expands a leading "~" of a relative path.
+    stream: pa.NativeFile = path.open() if is_object else pa.OSFile(str(path.absolute()))
     if file.byte_count is not None:
         if stream.size() < file.byte_count:
             raise InputError(f"{file}: the file was truncated after it was listed; copy it again")
         stream = stream.get_stream(0, file.byte_count)
-    return pa.input_stream(stream, compression=get_codec(file))
+    return pa.input_stream(stream, get_codec(file), _BLOCK_BYTES if is_object else None)
 
 
 def _open_text(file: DataFile, skipped_line_count: int = 0) -> io.TextIOWrapper:

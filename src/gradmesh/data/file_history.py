@@ -1,7 +1,6 @@
 """The durable record of which files a directory shard consists of at each step."""
 
 import math
-import os
 from contextlib import suppress
 from itertools import takewhile
 from pathlib import Path
@@ -67,7 +66,7 @@ def list_file_versions(shard: Path) -> FileListing:
 def read_file_version(file: DataFile) -> FileVersion | None:
     """Return None if `file` no longer exists."""
     try:
-        status = os.stat(os.path.join(file.shard, file.name))
+        status = file.path.stat()
     except FileNotFoundError:
         return None
     except OSError as error:

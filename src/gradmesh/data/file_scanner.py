@@ -2,7 +2,6 @@
 
 import copy
 import math
-import os
 import re
 from collections import defaultdict
 from collections.abc import Callable, Iterator
@@ -30,9 +29,7 @@ from gradmesh.data.file_history import (
 from gradmesh.data.files import is_parquet, translate_read_errors
 from gradmesh.data.reader import check_columns, encode_file
 from gradmesh.errors import InputError, ReadError, is_io_error, translate_os_errors
-from gradmesh.paths import (
-    suppress_absence,
-)
+from gradmesh.paths import read_range, suppress_absence
 
 _TAIL_BYTES = 4096
 _BLOCK_BYTES = 1 << 20
@@ -435,8 +432,8 @@ def _has_line_break(file: DataFile, start: int, stop: int) -> bool:
     """Search a byte range of plain text. Other formats pass, since trailers show a truncation."""
     if start < 0 or get_codec(file) or is_parquet(file.path):
         return True
-    with translate_read_errors(file.path), file.path.open("rb") as stream:
-        content = os.pread(stream.fileno(), stop - start, start)
+    with translate_read_errors(file.path):
+        content = read_range(file.path, start, stop)
     return b"\n" in content or b"\r" in content
 
 
@@ -457,10 +454,10 @@ def _begins_with(file: DataFile, size: int, identity: _Identity) -> bool:
 
 
 def _read_identity(path: Path, size: int) -> _Identity:
-    with translate_os_errors(path), suppress_absence(), path.open("rb") as stream:
+    with translate_os_errors(path), suppress_absence():
         count = min(size, _TAIL_BYTES)
-        blocks = (os.pread(stream.fileno(), count, offset) for offset in (size - count, 0))
-        return _Identity(os.fstat(stream.fileno()).st_ino, *map(xxhash.xxh3_64_intdigest, blocks))
+        blocks = (read_range(path, offset, offset + count) for offset in (size - count, 0))
+        return _Identity(path.stat().st_ino, *map(xxhash.xxh3_64_intdigest, blocks))
     return _Identity(0, 0)
 
 

@@ -15,6 +15,7 @@ from gradmesh.data.data_file import DataFile
 from gradmesh.data.parquet_pages import hide_empty_pages
 from gradmesh.data.tables import records
 from gradmesh.errors import InputError
+from gradmesh.objects import ObjectPath
 
 _MAX_CHUNK_ROW_COUNT = 1 << 16
 _MAX_CHUNK_VALUE_COUNT = 1 << 20
@@ -25,11 +26,14 @@ _ICEBERG_FILE_NAME = re.compile(r"([0-9]{5}-[0-9]+|[0-9_]{22}\w{5})-[0-9a-f]{8}-
 
 def open_parquet(source: Path | pa.Buffer) -> pq.ParquetFile:
     """Open `source` so that memory use does not depend on the size of its row groups."""
+    if is_object := isinstance(source, ObjectPath):
+        source = source.open()
     return pq.ParquetFile(
         # PyArrow takes a relative path with a colon for a URI, and expands a leading "~".
         source.absolute() if isinstance(source, Path) else source,
         buffer_size=_BUFFER_BYTES,
-        pre_buffer=False,
+        # An object needs few, large requests.
+        pre_buffer=is_object,
         page_checksum_verification=True,
         # In nanoseconds, Spark's timestamps outside the years 1677 to 2262 wrap around.
         coerce_int96_timestamp_unit="us",

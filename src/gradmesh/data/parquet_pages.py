@@ -10,6 +10,8 @@ from typing import Any
 import pyarrow as pa
 import pyarrow.parquet as pq
 
+from gradmesh.objects import ObjectPath
+
 # Type codes of the Thrift compact protocol.
 _TRUE, _FALSE, _I16, _I32, _I64, _BINARY, _STRUCT = 1, 2, 4, 5, 6, 8, 12
 # Field IDs of Parquet's PageHeader, and of its two kinds of data page header.
@@ -22,7 +24,11 @@ _INDEX_PAGE_PREFIX = b"\x15\x02"
 def hide_empty_pages(path: Path, metadata: pq.FileMetaData, row_groups: list[int]) -> pa.Buffer:
     """Return the content of `path`, in which `row_groups` have no empty data page."""
     with path.open("rb") as stream:
-        content = mmap.mmap(stream.fileno(), 0, access=mmap.ACCESS_COPY)
+        if isinstance(path, ObjectPath):
+            content = mmap.mmap(-1, path.stat().st_size)
+            stream.readinto(content)
+        else:
+            content = mmap.mmap(stream.fileno(), 0, access=mmap.ACCESS_COPY)
     try:
         for group in map(metadata.row_group, row_groups):
             for chunk in map(group.column, range(group.num_columns)):

@@ -60,10 +60,8 @@ def unpack_rows(
         words = labels.view(np.int32)
         labels, is_withheld = (words & ~1).view(np.float32), (words & 1).astype(np.bool_)
     if mean_weight is not None:
-        labels, weights = (
-            np.signbit(labels).astype(np.float32),
-            np.abs(labels) / np.float32(mean_weight),
-        )
+        weights = np.divide(np.abs(labels), mean_weight, dtype=np.float32)
+        labels = np.signbit(labels).astype(np.float32)
     return Batch(numeric, categorical, labels, is_withheld, weights=weights)
 
 

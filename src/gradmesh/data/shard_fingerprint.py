@@ -1,6 +1,5 @@
 """Recognition of a shard by the content of a few files, wherever it is and whatever it gained."""
 
-import os
 from collections.abc import Collection, Sequence
 from contextlib import suppress
 
@@ -9,9 +8,7 @@ from msgspec import Struct
 
 from gradmesh.data.data_file import DataFile
 from gradmesh.errors import ReadError, translate_os_errors
-from gradmesh.paths import (
-    suppress_absence,
-)
+from gradmesh.paths import read_range, suppress_absence
 
 _SAMPLE_FILE_COUNT = 4
 _SAMPLE_BYTES = 1 << 16
@@ -65,12 +62,7 @@ def _get_size(file: DataFile) -> int:
 def _compute_digest(file: DataFile, size: int) -> FileDigest | None:
     """Return None if `file` is absent, or its permissions forbid reading it."""
     count = min(size, _SAMPLE_BYTES)
-    with (
-        translate_os_errors(file.path),
-        suppress_absence(),
-        suppress(PermissionError),
-        file.path.open("rb") as stream,
-    ):
-        parts = [os.pread(stream.fileno(), count, offset) for offset in (0, size - count)]
+    with translate_os_errors(file.path), suppress_absence(), suppress(PermissionError):
+        parts = [read_range(file.path, offset, offset + count) for offset in (0, size - count)]
         return FileDigest(size, xxhash.xxh3_64_hexdigest(b"".join(parts)))
     return None

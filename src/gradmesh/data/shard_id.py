@@ -9,6 +9,7 @@ from msgspec import Struct
 
 from gradmesh.data.tables.snapshot import find_table, load_snapshot
 from gradmesh.errors import translate_os_errors
+from gradmesh.objects import find_object
 from gradmesh.paths import is_directory, resolve_path
 
 TABLE_ID_PREFIX = "table:"
@@ -31,14 +32,16 @@ def locate_shard(path: Path) -> ShardLocation:
 
 
 def read_shard_id(path: Path) -> str:
-    """Return a table's UUID with the partition, or a directory's inode number and creation time.
+    """Return a table's UUID with the partition, a URL, or a directory's inode and creation time.
 
-    Only the former survives a copy. The ID is empty for a file, and on a file system without
+    Only the first survives a copy. The ID is empty for a file, and on a file system without
     creation times, because inode numbers are reused.
     """
     with translate_os_errors(path):
         if not is_directory(path):
             return ""
+        if prefix := find_object(path):
+            return str(prefix)
         if (table := find_table(path)) and (uuid := load_snapshot(*table).uuid):
             return f"{TABLE_ID_PREFIX}{uuid}/{os.path.relpath(resolve_path(path), table[0])}"
     buffer = ctypes.create_string_buffer(_STATX.size)

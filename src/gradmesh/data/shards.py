@@ -9,6 +9,7 @@ from pathlib import Path
 
 from gradmesh.data.config import DataConfig, normalize_name
 from gradmesh.data.data_file import DataFile, parse_partition_values
+from gradmesh.data.tables.object_listing import list_object_names
 from gradmesh.data.tables.plain_directories import (
     check_no_file_is_skipped,
     find_uncommitted_spark_files,
@@ -23,6 +24,7 @@ from gradmesh.data.tables.snapshot import (
     load_snapshot,
 )
 from gradmesh.errors import InputError, translate_os_errors
+from gradmesh.objects import ObjectPath, find_object
 from gradmesh.paths import (
     expand_glob,
     is_directory,
@@ -60,9 +62,14 @@ def list_data_files(shard: Path) -> list[DataFile]:
 
     Of a table in or around `shard`, these are the files of its current version.
     """
+    shard = find_object(shard) or shard
     with translate_os_errors(shard):
         if not path_exists(shard):
             raise _build_missing_error(shard)
+        if isinstance(shard, ObjectPath):
+            return [
+                DataFile(shard, n) for n in sorted(list_object_names(shard), key=compute_sort_key)
+            ]
         links: list[str] = []
         entries = _list_entries(shard, links)
         if links:
@@ -163,6 +170,12 @@ def _build_missing_error(path: Path) -> InputError:
 
 
 def _expand_pattern(pattern: str, base_directory: Path) -> list[Path]:
+    if prefix := find_object(Path(pattern)):
+        bucket = ObjectPath(*prefix.parts[:2])
+        matches = expand_glob(bucket, "/".join(prefix.parts[2:])) if prefix != bucket else [bucket]
+        if not (matches := [path for path in matches if is_data_name(path.name)]):
+            raise InputError(f"data.shards: {pattern!r} matches no object; correct the pattern")
+        return sorted(matches, key=lambda path: compute_sort_key(str(path)))
     if path_exists(base_directory / pattern):
         return [base_directory / pattern]
     base_part_count = 0 if os.path.isabs(pattern) else len(base_directory.parts)
@@ -214,7 +227,7 @@ def find_shared_path(shards: list[Path], label: str) -> Path | None:
     paths, link_targets = [], set[Path]()
     for selected in shards:
         links: list[str] = []
-        if is_directory(selected) and find_table(selected) is None:
+        if not find_object(selected) and is_directory(selected) and find_table(selected) is None:
             _scan_directory(selected, links)
         elif get_table_directory(selected) != selected:
             links += map(str, list_files(selected))

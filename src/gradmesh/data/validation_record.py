@@ -5,7 +5,6 @@ for rows that have no other identity than their number in a file.
 """
 
 import logging
-import os
 from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
@@ -20,7 +19,7 @@ from gradmesh.data.growing_shard import EventWriter
 from gradmesh.data.sampler import ShardSampler
 from gradmesh.data.sources import ALL_TIMES, TimeRange
 from gradmesh.errors import translate_os_errors
-from gradmesh.paths import read_file, suppress_absence
+from gradmesh.paths import read_file, read_range, suppress_absence
 from gradmesh.storage.files import write_atomically
 
 _FILE_NAME = "validation.bin"
@@ -148,8 +147,7 @@ def _compute_mask_digest(file: DataFile) -> str:
 
 
 def _read_tail_digest(file: DataFile, size: int) -> int:
-    with translate_os_errors(file.path), suppress_absence(), file.path.open("rb") as stream:
-        count = min(size, _TAIL_BYTES)
-        tail = os.pread(stream.fileno(), count, size - count)
+    with translate_os_errors(file.path), suppress_absence():
+        tail = read_range(file.path, max(size - _TAIL_BYTES, 0), size)
         return xxhash.xxh3_64_intdigest(tail + _compute_mask_digest(file).encode())
     return 0

@@ -14,7 +14,13 @@ from typing import Any
 
 import msgspec
 
-from gradmesh.client.run_directory import FileFingerprint, RunDirectory, RunRecord, fingerprint_file
+from gradmesh.client.run_directory import (
+    FileFingerprint,
+    RunDirectory,
+    RunRecord,
+    fingerprint_file,
+    list_compared_files,
+)
 from gradmesh.config_file import read_toml
 from gradmesh.data.shard_fingerprint import FileDigest, find_digests
 from gradmesh.data.shards import find_shards, list_data_files, list_files
@@ -219,7 +225,8 @@ def _rename_shards(previous: RunRecord, names: dict[int, str]) -> RunRecord:
 
 
 def _get_name(job_path: Path, path: Path) -> str:
-    directory = job_path.parent
+    # The text of an `ObjectPath` is a URL, which `Path` would not preserve.
+    directory, path = job_path.parent, Path(*path.parts)
     return str(path.relative_to(directory) if path.is_relative_to(directory) else path)
 
 
@@ -238,7 +245,7 @@ def _create_record(
     files = {
         get_name(file): fingerprint_file(file, known_files.get(get_name(file)))
         for shard in shards
-        for file in list_files(shard)
+        for file in list_compared_files(shard, document)
         if not known_files or file == shard or get_name(file) in known_files
     }
     removed_names = known_files.keys() - files.keys()

@@ -37,7 +37,7 @@ def list_data_children(directory: Path) -> dict[str, os.DirEntry[str]]:
         children = {child.name: child for child in iterator}
     names = set(filter(is_data_name, children))
     if skipped_names := children.keys() - names:
-        partitions = _find_underscore_partitions(names, skipped_names)
+        partitions = find_underscore_partitions(names, skipped_names)
         names.update(name for name in partitions if children[name].is_dir())
         names -= _find_uncommitted_databricks_files(directory, names, skipped_names)
     return {name: children[name] for name in names}
@@ -74,7 +74,7 @@ def check_no_file_is_skipped(shard: Path) -> None:
                     )
 
 
-def _find_underscore_partitions(names: set[str], skipped_names: set[str]) -> list[str]:
+def find_underscore_partitions(names: set[str], skipped_names: set[str]) -> list[str]:
     """`_day=3` is a partition of the column `_day`, but beside `day=2` it is a staged `day=3`."""
     keys = {name.partition("=")[0] for name in names if "=" in name}
     return [

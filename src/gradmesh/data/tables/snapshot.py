@@ -16,6 +16,7 @@ import xxhash
 from msgspec import Struct
 
 from gradmesh.errors import GradmeshError, InputError, ReadError
+from gradmesh.objects import find_object
 from gradmesh.paths import (
     is_directory,
     is_regular_file,
@@ -118,6 +119,8 @@ def find_table(path: Path) -> tuple[Path, TableFormat] | None:
     The root is resolved, unless `path` leads out of it through a symbolic link. An Iceberg
     metadata file is the root of its own version.
     """
+    if find_object(path):
+        return None
     real_path, absolute_path = resolve_path(path), Path(os.path.abspath(path))
     if get_table_directory(real_path) != real_path:
         return real_path, _ICEBERG
