@@ -316,6 +316,7 @@ class Node:
             state.clip_state,
             state.voter_mask & ~state.clip_state.barred_mask,
             decode_mask(round_sum.contributors) | decode_mask(round_sum.empty) if round_sum else 0,
+            decode_mask(round_sum.slow) if round_sum else 0,
         )
 
     def _handle_message(self, link: Link, message: Message, now: float) -> None:
@@ -457,7 +458,9 @@ class Node:
                 self._timeouts.record_round(now - roles.inbox.started_at)
             roles.inbox.record_duplicates(decode_mask(header.duplicates))
             if not header.commits_parent:
-                roles.router.prepare_term(self.election.find_next_term(present_mask), present_mask)
+                slow_mask = decode_mask(header.round_sum.slow) if header.round_sum else 0
+                next_term = self.election.find_next_term(present_mask & ~slow_mask)
+                roles.router.prepare_term(next_term, present_mask, slow_mask)
             roles.watchdog.check_entry(header, present_mask, has_pushed=has_pushed)
 
     def _handle_tick(self, now: float) -> None:
@@ -475,6 +478,7 @@ class Node:
         self.waits.is_waiting = is_silent and not self._is_final
         self.waits.update_state(roles, self._subtree, self.completion.finished_mask, now)
         if is_silent:
+            roles.router.restore_parent(self._log.head.index, now)
             discovery.update_masks(self._log.head, is_recovering=self.reported_round is None)
         present_mask = discovery.reachable_mask if is_silent else self.state.voter_mask
         member_mask = 0

@@ -66,6 +66,7 @@ class TermRoles:
             parent_mask,
             links,
             has_large_vectors=context.has_large_vectors,
+            slow_mask=context.slow_mask,
         )
         self._avoid_barred_workers(context)
         self.watchdog = Watchdog(index, election, self.router, timeouts, network, now)

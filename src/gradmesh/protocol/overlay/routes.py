@@ -42,13 +42,14 @@ class Router:
         links: LinkTable,
         *,
         has_large_vectors: bool = False,
+        slow_mask: int = 0,
     ) -> None:
         self._index = index
         self._term = term
         self._roster = roster
         self._links = links
         self._has_large_vectors = has_large_vectors
-        self._ancestors = self._plan_ancestors(term, present_mask) if term else []
+        self._ancestors = self._plan_ancestors(term, present_mask, slow_mask) if term else []
         self.stripe_links: list[Link] = []
         if has_large_vectors and term and index in roster.members:
             peers = TreePlan(roster, term, present_mask).list_stripe_peers(index)
@@ -97,7 +98,7 @@ class Router:
                 self.silent_mask |= mask if is_silent else mask & decode_mask(link.state.slow)
 
     def restore_parent(self, head_index: int, now: float) -> bool:
-        """Return to a planned parent that has caught up. Call it between two rounds.
+        """Return to a planned parent that has caught up, between rounds or while the job waits.
 
         Each gets one such chance in a term, because its next failure costs a timeout.
         """
@@ -135,9 +136,9 @@ class Router:
         self.suspects.add(self.parent.peer)
         return True
 
-    def prepare_term(self, next_term: int, present_mask: int) -> None:
+    def prepare_term(self, next_term: int, present_mask: int, slow_mask: int = 0) -> None:
         """Dial ahead. That link hides a handshake, and carries view changes if the leader fails."""
-        self._upcoming_peers = self._plan_ancestors(next_term, present_mask)[:1]
+        self._upcoming_peers = self._plan_ancestors(next_term, present_mask, slow_mask)[:1]
         cosigners, parents = self._roster.list_cosigners(next_term), self._upcoming_peers
         peers = parents + self._list_role_peers(next_term, cosigners, parents)
         links = list(map(self._links.get_link, dict.fromkeys(peers)))
@@ -189,11 +190,11 @@ class Router:
             peers += (i for i in cosigners if self._roster.membership.can_dial(self._index, i))
         return peers
 
-    def _plan_ancestors(self, term: int, present_mask: int) -> list[int]:
+    def _plan_ancestors(self, term: int, present_mask: int, slow_mask: int) -> list[int]:
         if self._index not in self._roster.members:
             ancestors = [self._roster.get_leader(term)]
         else:
-            plan = TreePlan(self._roster, term, present_mask, self._has_large_vectors)
+            plan = TreePlan(self._roster, term, present_mask, self._has_large_vectors, slow_mask)
             ancestors = plan.list_parents(self._index)
         return [peer for peer in ancestors if self._roster.membership.can_dial(self._index, peer)]
 

@@ -16,14 +16,20 @@ _STRIPE_PEER_COUNT = 3
 
 
 class TreePlan:
-    """Workers outside `present_mask` get no children, if their site has a choice."""
+    """Workers outside `present_mask` or in `slow_mask` get children only if no other can."""
 
     def __init__(
-        self, roster: Roster, term: int, present_mask: int, has_large_vectors: bool = False
+        self,
+        roster: Roster,
+        term: int,
+        present_mask: int,
+        has_large_vectors: bool = False,
+        slow_mask: int = 0,
     ) -> None:
         self._roster = roster
         self._term = term
         self._present_mask = present_mask
+        self._slow_mask = slow_mask
         self._leader = roster.get_leader(term)
         self._cosigners = roster.list_cosigners(term)
         is_local = not has_large_vectors or len(roster.site_orders) == 1
@@ -97,6 +103,7 @@ class TreePlan:
         head = [self._leader] if members[self._leader].site == site else []
         dialable = [i for i in order if members[i].is_dialable and i != self._leader]
         parents = [i for i in dialable if self._present_mask >> i & 1] or dialable
+        parents = [i for i in parents if not self._slow_mask >> i & 1] or parents
         offset = self._term % max(1, len(parents))
         parents = parents[offset:] + parents[:offset]
         if root := next(([i] for i in parents if i in self._cosigners), None):

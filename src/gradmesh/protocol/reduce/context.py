@@ -17,6 +17,7 @@ class RoundContext:
     Attributes:
         present_mask: The voters of `head` that are not barred. Only they get roles in a new term.
         contributor_mask: The workers in the sum of `head`, also with a stale total or no rows.
+        slow_mask: `RoundSum.slow` of `head`.
     """
 
     settings: ProtocolSettings
@@ -28,6 +29,7 @@ class RoundContext:
     clip_state: ClipState
     present_mask: int = 0
     contributor_mask: int = 0
+    slow_mask: int = 0
 
     @property
     def layout(self) -> VectorLayout:

@@ -23,6 +23,7 @@ from gradmesh.protocol.reduce.proposals import (
     has_enough_totals,
     judge_checkpoints,
 )
+from gradmesh.protocol.reduce.validity import select_pushes
 from gradmesh.protocol.wire.actions import ActionSink, Compute, Log
 from gradmesh.protocol.wire.entries import Entry, SignedHeader
 from gradmesh.protocol.wire.masks import create_mask, list_indexes
@@ -195,6 +196,10 @@ class Leader:
         self.closed_at, self.deadline, self.wait_reason = now, math.inf, "gradients"
         self._is_slow = self._watchdog.must_hand_over(self._round_deadline.close_round(now))
         pushes = inbox.list_pushes(self._index, self._router.children)
+        selected, duplicate_mask = select_pushes(pushes)
+        if context.has_large_vectors and not duplicate_mask:
+            # Co-signers need no push that a former child has since sent through another parent.
+            pushes = selected
         closed = self._closed = _ClosedRound(context, pushes, self._select_next_term(votes))
         timely_mask = inbox.find_answered_workers(find_median_deadline(inbox, inbox.answered_mask))
         self._late_masks.append(subtree.connected_mask & ~timely_mask)
@@ -215,10 +220,17 @@ class Leader:
         mask = create_mask(index for index, vote in votes.items() if not vote.incarnation)
         mask &= context.present_mask
         terms = context.roster.list_successor_terms(context.term, first.present_mask)
-        leaders = {
-            t: context.roster.get_leader(t) for t in terms if context.roster.can_sign(t, mask)
-        }
-        return next((t for t in leaders if links.is_responsive(leaders[t], self.closed_at)), None)
+        roster = context.roster
+        return next(
+            (
+                term
+                for root_mask in (mask & ~context.slow_mask, mask)
+                for term in terms
+                if roster.can_sign(term, root_mask)
+                and links.is_responsive(roster.get_leader(term), self.closed_at)
+            ),
+            None,
+        )
 
     def _finish_entry(self, closed: _ClosedRound, result: ProposedEntry, _: float) -> None:
         if closed is self._closed:

@@ -26,6 +26,8 @@ from gradmesh.protocol.wire.vectors import compute_stripe_digests
 
 # At most the slowest quarter of the workers counts as slow, so most of a sum is always fresh.
 _COMPUTE_TIME_QUANTILE = 0.75
+# A worker that needs this multiple of their time gets a role only if no other can take it.
+_SLOW_FACTOR = 1.5
 # An entry has the losses of this many workers on average.
 _LOSSES_PER_ENTRY = 32
 
@@ -107,6 +109,8 @@ def _describe_sum(totals: dict[int, Total], result: RoundTotal, context: RoundCo
     rank = math.ceil(_COMPUTE_TIME_QUANTILE * len(used)) - 1
     newest_number = max(total.model_number for total in used.values())
     newest = [total for total in used.values() if total.model_number == newest_number]
+    compute_seconds = sorted(total.seconds for total in used.values())[rank]
+    slow_mask = create_mask(i for i in used if used[i].seconds > _SLOW_FACTOR * compute_seconds)
     return RoundSum(
         contributors=encode_mask(create_mask(used)),
         weight=math.fsum(total.effective_weight for total in used.values()),
@@ -123,7 +127,8 @@ def _describe_sum(totals: dict[int, Total], result: RoundTotal, context: RoundCo
         rejected_file_counts={i: n for i in totals if (n := totals[i].rejected_file_count)},
         rate=statistics.median_low(total.rate for total in newest),
         hyperparameters=_merge_hyperparameters(newest),
-        compute_seconds=sorted(total.seconds for total in used.values())[rank],
+        compute_seconds=compute_seconds,
+        slow=encode_mask(slow_mask * context.has_large_vectors),
         delay_seconds=sorted(total.delay_seconds for total in used.values())[rank],
         clip_summary=result.clip_summary,
         is_conserved=result.is_conserved,

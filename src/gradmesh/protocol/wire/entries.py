@@ -75,6 +75,7 @@ class RoundSum(Struct, frozen=True, omit_defaults=True):
         rate: The median of `Total.rate`.
         compute_seconds: The upper quartile of `Total.seconds`.
         delay_seconds: That of `Total.delay_seconds`.
+        slow: With large vectors, the contributors that need much longer than `compute_seconds`.
         clip_summary: What the clip of later rounds needs from this one.
         is_conserved: Whether the sum, plus clipping and rounding, equals the signed totals.
         input_digest: That of the `RoundInput` in the leader's log.
@@ -102,6 +103,7 @@ class RoundSum(Struct, frozen=True, omit_defaults=True):
     has_expired_rows: bool = False
     byte_count: Count = 0
     delay_seconds: Quantity = 0.0
+    slow: EncodedMask = b""
 
 
 class PlanSummary(Struct, frozen=True, array_like=True):

@@ -1,0 +1,146 @@
+"""A large total spreads through a site in stripes, and slow or late workers get no children."""
+
+from collections import Counter
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from gradmesh.protocol import decode_packet
+from gradmesh.protocol.reduce.blocks import encode_vector
+from gradmesh.protocol.wire import vectors
+from gradmesh.protocol.wire.messages import VectorStripe, encode_packet
+from gradmesh.protocol.wire.signatures import compute_digest
+from gradmesh.simulation.bandwidth import BandwidthModel
+from gradmesh.simulation.faults.failures import Kill, Slow
+from gradmesh.simulation.scenario import Timing
+from gradmesh.simulation.simulator import Simulator
+from gradmesh.simulation.weight_test import create_topology
+from tests.protocol.cluster import (
+    assert_equal_weights,
+    count_rounds,
+    create_simulator,
+    find_newest_node,
+    get_head_index,
+    list_events,
+    list_nodes,
+    run_to_position,
+    run_until,
+)
+from tests.protocol.test_vector_copies import create_large_settings, record_messages
+
+SITES = create_topology([7] * 3)
+BANDWIDTH = BandwidthModel(worker_rate=2e8, vector_scale=50_000)
+
+
+@pytest.fixture(autouse=True)
+def use_small_stripes(monkeypatch):
+    monkeypatch.setattr(vectors, "VECTOR_STRIPE_BYTES", 16)
+
+
+def create_vector():
+    rows = vectors.create_rows(900, 4, np.array([3, 700]), bytes(range(40)))
+    return replace(encode_vector(np.arange(70.0), 16), usage=b"\1", tables=(rows,))
+
+
+def join_stripes(stripes):
+    return vectors.join_stripes(stripes, tuple(map(compute_digest, stripes)))
+
+
+def test_joined_stripes_equal_the_vector():
+    vector = create_vector()
+    joined = join_stripes(vector.list_stripes())
+    assert joined == vector and replace(joined).digest == joined.digest == vector.digest
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        lambda stripes: stripes[:-1],
+        lambda stripes: stripes[1:],
+        lambda stripes: [*stripes, b"extra"],
+        lambda stripes: [stripes[0], b"".join(stripes[1:3]), *stripes[3:]],
+    ],
+)
+def test_other_stripes_are_refused(change):
+    with pytest.raises(ValueError):
+        join_stripes(change(create_vector().list_stripes()))
+
+
+def test_no_worker_of_a_large_site_sends_many_copies():
+    simulator = create_simulator(
+        create_topology([30, 30]), settings=create_large_settings(), bandwidth=BANDWIDTH
+    )
+    run_to_position(simulator, 3)
+    records, first_index = record_messages(simulator), get_head_index(simulator)
+    run_to_position(simulator, 7)
+    stripe_count = len(find_newest_node(simulator).state.header.stripe_digests)
+    stripe_count *= get_head_index(simulator) - first_index
+    stripes = [(sender, receiver) for sender, receiver, m in records if isinstance(m, VectorStripe)]
+    assert all(sender // 30 == receiver // 30 for sender, receiver in stripes)
+    assert 50 < len(stripes) / stripe_count < 1.2 * 60
+    assert max(Counter(sender for sender, _ in stripes).values()) < 3.5 * stripe_count
+
+
+@pytest.mark.parametrize("is_altered", [False, True])
+def test_neighbors_that_withhold_or_alter_stripes_cost_little_time(is_altered):
+    def transmit(sender, receiver, is_request, payload):
+        packet, node = decode_packet(bytes(payload)), simulator.workers[sender].node
+        if sender % 7 == 3 and not node.roles.router.children:
+            packet.messages = tuple(
+                replace(item, data=b"false") if isinstance(item, VectorStripe) else item
+                for item in packet.messages
+                if is_altered or not isinstance(item, VectorStripe)
+            )
+        Simulator.transmit(simulator, sender, receiver, is_request, bytes(encode_packet(packet)))
+
+    simulator = create_simulator(SITES, settings=create_large_settings(35), bandwidth=BANDWIDTH)
+    run_to_position(simulator, 3)
+    expected_count = count_rounds(simulator, 5)
+    simulator.transmit = transmit
+    assert count_rounds(simulator, 5) > 0.75 * expected_count > 4
+    assert bool(list_events(simulator, "invalid_message")) == is_altered
+    simulator.run_until_finished()
+    models = list(simulator.get_final_models().values())
+    assert len({model.tobytes() for model in models}) == 1
+    assert simulator.audit().missing_workers == ()
+
+
+def test_slow_workers_get_no_children():
+    def record_parents():
+        parents.update(n.index for n in list_nodes(simulator) if n.roles.inbox.history.inputs)
+
+    slow_indexes, parents = tuple(range(1, 21, 5)), set()
+    simulator = create_simulator(
+        SITES,
+        settings=create_large_settings(50, reroute_rounds=3),
+        timing=Timing(step_seconds=0.2),
+    )
+    simulator.inject_fault(Slow(workers=slow_indexes))
+    run_to_position(simulator, 9)
+    simulator.run_until_finished(record_parents)
+    assert len(parents) > 8 and not parents.intersection(slow_indexes)
+
+
+def test_children_return_to_a_head_that_starts_late():
+    planned = create_simulator(SITES, settings=create_large_settings())
+    run_to_position(planned, 2)
+    leader = find_newest_node(planned).election.leader
+    nodes = [node for node in list_nodes(planned) if node.index // 7 != leader // 7]
+    child = next(node for node in nodes if len(node.roles.router.path) == 2)
+    site = [node.index for node in nodes if node.index // 7 == child.index // 7]
+    late_fault = Kill(workers=tuple(index for index in site if index != child.index))
+    last_fault = Kill(workers=(next(n.index for n in nodes if n.index not in site),))
+
+    simulator = create_simulator(SITES, settings=create_large_settings(40))
+    for fault in (late_fault, last_fault):
+        simulator.inject_fault(fault)
+    simulator.queue.run_for(4)
+    router = simulator.workers[child.index].node.roles.router
+    assert router.parent.peer not in site
+    simulator.remove_fault(late_fault)
+    run_until(simulator, lambda: router.parent.peer in site, timeout_seconds=3)
+    assert get_head_index(simulator) == 0
+    simulator.remove_fault(last_fault)
+    simulator.run_until_finished()
+    assert_equal_weights(simulator)
