@@ -16,14 +16,15 @@ import gradmesh
 from gradmesh.data.batch import Batch
 from gradmesh.monitoring.history import add_sample
 from gradmesh.monitoring.quality import Quality, QualityBoard, WorkerReport, summarize_sites
-from gradmesh.protocol import GradientTask
+from gradmesh.protocol import Gradient, GradientTask
 from gradmesh.provisioning.provision import provision_job
 from gradmesh.worker import quality_gossip
 from gradmesh.worker.scoring_learner import ScoringLearner
 from tests.monitoring.fixtures import create_member, create_sample
 from tests.monitoring.test_live_job import create_page, scrape_metrics
-from tests.workspace import ENDLESS_ROUNDS, wait_until
+from tests.workspace import wait_until
 
+GRADIENT = Gradient(None, 0.0, 1)
 DAY_ROW_COUNT = 2000
 FIRST_DAY = np.datetime64("2024-01-01T00:00:00")
 
@@ -73,7 +74,9 @@ def open_scorer(predict, events):
     scores = generator.random((1000, 1), np.float32)
     labels = (generator.random(1000) < scores[:, 0]).astype(np.float32)
     rows = Batch(scores, np.zeros((1000, 0), np.int32), labels)
-    learner = SimpleNamespace(compute_gradient=lambda _: None, get_parameters=lambda: parameters)
+    learner = SimpleNamespace(
+        compute_gradient=lambda _: GRADIENT, get_parameters=lambda: parameters
+    )
     trainer, split = SimpleNamespace(predict=predict), SimpleNamespace(validation_rows=rows)
     return ScoringLearner(learner, trainer, split, 64, lambda *event: events.append(event)), rows
 
@@ -88,7 +91,7 @@ def test_rows_are_scored_on_another_thread_without_changing_the_model():
 
     scorer, rows = open_scorer(predict, [])
     with closing(scorer):
-        quality = wait_until(lambda: scorer.compute_gradient(task) or scorer.quality)
+        quality = wait_until(lambda: scorer.compute_gradient(task) and scorer.quality)
     assert threading.current_thread() not in threads and scorer.get_parameters() == 1
     assert quality.row_count == 1000
     assert quality.log_loss == pytest.approx(log_loss(rows.labels, rows.numeric[:, 0]))
@@ -98,7 +101,7 @@ def test_rows_are_scored_on_another_thread_without_changing_the_model():
 def test_failing_predict_is_logged_and_stops_no_gradient():
     scorer, _ = open_scorer(lambda *_: 1 / 0, events := [])
     with closing(scorer):
-        wait_until(lambda: scorer.compute_gradient(GradientTask(0, 1, 0)) or events)
+        wait_until(lambda: scorer.compute_gradient(GradientTask(0, 1, 0)) and events)
         scorer.compute_gradient(GradientTask(1, 1, 1))
     assert events[0][0] == "quality_failed" and scorer.quality is None
 
@@ -133,8 +136,7 @@ def test_every_site_is_visible_from_any_worker_and_follows_the_window(workspace)
         label_delay = "1d"
         rescan_seconds = 0.1
         [training]
-        rounds = {ENDLESS_ROUNDS}
-        schedule = "constant"
+        mode = "continuous"
         learning_rate = 0.01
         validation_fraction = 0.25
         [network]
@@ -200,6 +202,12 @@ def test_every_site_is_visible_from_any_worker_and_follows_the_window(workspace)
     page = create_page(workspace, "kits")
     assert [page.count_tags(f"quality-{n}", "polyline") for n in range(1, 5)] == [2] * 4
     assert page.get_rows("workers")[2][-1].endswith("d")
+
+    # One day remains in the window, which has the inverted labels in the west.
+    workspace.run("set", "kits", "data.window=2d")
+    sites = wait_for_qualities(lambda sites: sum(s.row_count for s in sites.values()) < 1650)
+    assert sites["<west>"].positive_rate == pytest.approx(0.225, abs=0.05)
+    wait_for_qualities(lambda sites: sites["<west>"].roc_auc < 0.2)
     for worker in workers:
         worker.terminate()
         workspace.finish(worker)

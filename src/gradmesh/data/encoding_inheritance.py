@@ -48,7 +48,8 @@ def inherit_encoding(
     """Return `old` with the columns, keys and label statistics that `fitted` has from `shards`."""
     if (old.clip_limit is None) != (fitted.clip_limit is None):
         raise InputError("the model has another data.standardize; use the value of its job")
-    ignored_names = {name for name, role in config.get_roles().items() if role == "ignore"}
+    roles = config.get_roles()
+    ignored_names = {name for name in roles if roles[name] in ("ignore", "weight_column")}
     for name in sorted(set(old.get_column_names()) - ignored_names):
         if paths := [s.path for s in shards if s.row_count and name not in s.columns]:
             raise InputError(

@@ -27,7 +27,7 @@ class BatchResizer:
             return self._batch_source.read_batch(step_index)
         indexes = range(self._find_cursor(step_index), self._find_cursor(step_index + 1))
         batches = [self._batch_source.read_batch(index) for index in indexes]
-        return slice_batch(concatenate_batches(batches), self._size)
+        return slice_batch(concatenate_batches(batches), slice(self._size))
 
     def compute_gradient(self, learner: Learner, task: GradientTask) -> Gradient:
         """`learner` reads from this source."""

@@ -52,9 +52,8 @@ def resolve_training_defaults(
         beta2=min(max(0.99, 1 - 10 / config.horizon_rounds), 0.999),
     )
     max_rate = get_peak_learning_rate(config)
-    config = set_defaults(
-        learning_rate=max_rate, validation_fraction=0.05 if config.early_stopping else 0.0
-    )
+    fraction = 0.05 if config.early_stopping or config.is_continuous else 0.0
+    config = set_defaults(learning_rate=max_rate, validation_fraction=fraction)
     if config.optimizer != "soap":
         return config
     return set_defaults(
@@ -105,7 +104,7 @@ def resolve_validation_fraction(
     config: TrainingConfig, given_keys: Collection[str], positive_rate: float, row_count: int
 ) -> TrainingConfig:
     """Raise the default `validation_fraction` if the job has few rows of one label."""
-    if "validation_fraction" in given_keys or not config.early_stopping:
+    if "validation_fraction" in given_keys or not config.validation_fraction:
         return config
     rare_row_count = min(positive_rate, 1 - positive_rate) * row_count
     fraction = min(_RARE_LABEL_VALIDATION_ROW_COUNT / rare_row_count, _MAX_VALIDATION_FRACTION)

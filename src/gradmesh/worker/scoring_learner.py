@@ -1,8 +1,10 @@
 """Measures the model's quality on the validation rows, while the worker waits for its peers."""
 
+import dataclasses
 import logging
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from functools import partial
 from threading import Lock
 
 import numpy as np
@@ -17,6 +19,7 @@ from gradmesh.protocol import Gradient, GradientTask, Learner, LearnerState, Ste
 from gradmesh.threads import DaemonExecutor
 from gradmesh.training.built_in import BuiltInTrainer
 from gradmesh.training.metrics import ScoreHistogram
+from gradmesh.training.moving_average import AveragingLearner
 from gradmesh.training.scoring import predict_batch
 from gradmesh.training.trainer import Trainer
 
@@ -59,7 +62,12 @@ class ScoringLearner:
         if time.monotonic() >= self._due_at and not task.has_zero_labels:
             self._due_at = np.inf
             self._executor.submit(self._continue_pass)
-        return gradient
+        if not (lookahead := gradient.lookahead):
+            return gradient
+        compute_part = partial(self._call_with_lock, lookahead.compute_part)
+        return dataclasses.replace(
+            gradient, lookahead=lookahead._replace(compute_part=compute_part)
+        )
 
     def apply_step(self, step: Step) -> None:
         with self._lock:
@@ -80,6 +88,17 @@ class ScoringLearner:
 
     def close(self) -> None:
         self._executor.close_or_abandon()
+
+    def _call_with_lock(self, function: Callable[[], bool]) -> bool:
+        with self._lock:
+            return function()
+
+    def _get_model(self) -> FloatVector:
+        """Return the parameters that `gradmesh export` would write."""
+        learner = self._learner
+        return (
+            learner.average if isinstance(learner, AveragingLearner) else learner.get_parameters()
+        )
 
     def _continue_pass(self) -> None:
         with self._lock:
@@ -103,11 +122,11 @@ class ScoringLearner:
         rows, scores = self._split.validation_rows, list[FloatVector]()
         # Another model may write to its parameters, as PyTorch's Embedding with max_norm does.
         is_built_in = isinstance(self._trainer, BuiltInTrainer)
-        copy = None if is_built_in else self._learner.get_parameters().copy()
+        copy = None if is_built_in else self._get_model().copy()
         for batch in split_batch(rows, self._batch_size):
             if scores:
                 yield False
-            parameters = self._learner.get_parameters() if copy is None else copy
+            parameters = self._get_model() if copy is None else copy
             scores.append(predict_batch(self._trainer, parameters, batch))
         copy = parameters = np.empty(0, np.float32)
         self.quality = _measure_quality(np.concatenate(scores), rows) if scores else None

@@ -8,7 +8,7 @@ from gradmesh.data.config import DataConfig
 from gradmesh.data.growing_shard import GrowingShard, get_latest_sampler
 from gradmesh.data.sampler import ShardSampler
 from gradmesh.monitoring.quality import WorkerReport
-from gradmesh.protocol import Gradient, GradientTask, Learner, WorkerStatus
+from gradmesh.protocol import Gradient, GradientTask, Learner, WorkerStatus, override_table
 from gradmesh.training.wrapper import LearnerWrapper
 from gradmesh.worker.scoring_learner import ScoringLearner
 
@@ -35,7 +35,7 @@ class ShardLearner(LearnerWrapper):
     def compute_gradient(self, task: GradientTask) -> Gradient:
         shard = self._shard
         if self._config.time_column:
-            shard.update_config(self._config)
+            shard.update_config(override_table(self._config, "data", task.overrides))
         gradient = self._learner.compute_gradient(task)
         steps = range(task.step_index, gradient.next_step_index)
         has_removed_files = isinstance(shard, GrowingShard) and shard.has_removed_files(steps)
