@@ -6,6 +6,7 @@ from typing import Any, NamedTuple
 
 import torch
 from torch import Tensor, nn
+from torch.nn.functional import binary_cross_entropy_with_logits
 from torch.nn.utils import parameters_to_vector
 
 from benchmarks.peers.models import EMBEDDING_SIZE, compute_loss
@@ -133,7 +134,7 @@ class Learner:
             self.model.zero_grad()
             indexes, rows, pass_count = [], [], 0
             for batch in batches:
-                compute_loss(self.model, batch).backward()
+                self._compute_sampled_loss(batch).backward()
                 collect_rows()
         parts = [item.grad for item in self.dense_parameters if item.requires_grad]
         dense = parameters_to_vector(parts or [torch.empty(0)])
@@ -187,6 +188,16 @@ class Learner:
     def load_state(self, state: list[dict[str, Any]]) -> None:
         for item, values in zip((self.model, *self.optimizers), state, strict=True):
             item.load_state_dict(values)
+
+    def _compute_sampled_loss(self, batch: Rows) -> Tensor:
+        """The rows of a batch are independent, so its first negative ones are a random sample."""
+        if (fraction := self.settings.negative_fraction) == 1:
+            return compute_loss(self.model, batch)
+        labels = torch.as_tensor(batch.labels)
+        is_kept = (labels == 1) | (torch.arange(len(labels)) < fraction * len(labels))
+        logits, labels = self.model(torch.as_tensor(batch.inputs)[is_kept]).float(), labels[is_kept]
+        weights = (labels + (1 - labels) / fraction) / len(is_kept)
+        return binary_cross_entropy_with_logits(logits, labels, weights, reduction="sum")
 
     def _create_optimizers(self) -> list[torch.optim.Optimizer]:
         settings, parameters = self.settings, self.dense_parameters

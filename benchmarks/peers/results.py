@@ -31,6 +31,8 @@ class Result:
     round_seconds: float | None = None
     gradient_seconds: float | None = None
     overhead_seconds: float | None = None
+    mean_batch_count: float | None = None
+    mean_lookahead_count: float | None = None
     longest_stall_seconds: float | None = None
     recovery_seconds: float | None = None
     mean_site_megabytes: float | None = None
@@ -71,6 +73,9 @@ def merge_records(trial: Trial, records: Sequence[WorkerRecord]) -> Result:
     result.round_seconds = result.seconds / settings.round_count
     result.gradient_seconds = row_seconds * BATCH_SIZE * batch_count
     result.overhead_seconds = result.round_seconds - result.gradient_seconds
+    job_row_count = BATCH_SIZE * settings.round_count * task.worker_count
+    result.mean_batch_count = sum(g[2] for r in records for g in r.gradients) / job_row_count
+    result.mean_lookahead_count = sum(r.lookahead_row_count for r in records) / job_row_count
     result.longest_stall_seconds = median(map(_compute_longest_stall, records))
     restarted = [record for record in records if record.restart_time]
     result.recovery_seconds = max(

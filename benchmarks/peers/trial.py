@@ -11,7 +11,7 @@ from torch import Tensor, nn
 
 from benchmarks.peers.faults import SLOWDOWN_FACTOR, select_attackers, select_slow_workers
 from benchmarks.peers.task import Task
-from benchmarks.peers.workloads import Settings, Workload
+from benchmarks.peers.workloads import BATCH_SIZE, Settings, Workload
 
 # gradmesh validates a module with such a batch before it trains.
 _MAX_PROBE_ROW_COUNT = 256
@@ -72,6 +72,7 @@ class WorkerRecord:
     cross_site_bytes: int = 0
     audit_verdict: str | None = None
     named_attacker_count: int = 0
+    lookahead_row_count: int = 0
     errors: list[str] = field(default_factory=list)
     gradients: list[tuple[float, float, int]] = field(default_factory=list)
 
@@ -89,6 +90,7 @@ class Worker:
         self.directory = directories.state / str(index)
         self.output_path = self.directory / "output.txt"
         self.gradients_path = self.directory / "gradients.jsonl"
+        self.lookahead_path = self.directory / "lookahead.jsonl"
         self.audit_path = self.directory / "audit.txt"
         self.record = WorkerRecord(index)
 
@@ -102,13 +104,16 @@ class Worker:
         def finish_pass(new_row_count: int) -> None:
             if is_slow:
                 time.sleep((SLOWDOWN_FACTOR - 1) * (time.time() - start_time))
-            with self.gradients_path.open("a") as file:
+            is_lookahead = not model.layers[0].weight.requires_grad
+            with (self.lookahead_path if is_lookahead else self.gradients_path).open("a") as file:
                 print([start_time, time.time() - start_time, new_row_count], file=file)
 
         def run_forward_pass(inputs: Tensor) -> Tensor:
             """With row sampling, a pass without autograd has the new rows, and may end early."""
             nonlocal start_time, row_count, has_started, has_scored_rows
             start_time, row_count = time.time(), len(inputs)
+            if trial.settings.negative_fraction < 1:
+                row_count = BATCH_SIZE
             has_started |= row_count > _MAX_PROBE_ROW_COUNT
             try:
                 logits = run_module(inputs)
@@ -146,6 +151,9 @@ class Worker:
             record.errors.append(f"worker {self.index} did not finish: {output}")
         if self.gradients_path.exists():
             record.gradients = msgspec.json.Decoder().decode_lines(self.gradients_path.read_bytes())
+        if self.lookahead_path.exists():
+            passes = msgspec.json.Decoder().decode_lines(self.lookahead_path.read_bytes())
+            record.lookahead_row_count = sum(row_count for _, _, row_count in passes)
         if self.audit_path.exists():
             record.audit_verdict = self.audit_path.read_text().rstrip().rpartition("\n")[2]
         return record

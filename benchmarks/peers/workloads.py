@@ -24,6 +24,7 @@ class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         lookahead_count: The batches that the table's gradient adds at the previous model, during
             the exchange. None is the default for `gradmesh`, and 0 for a peer.
         attack_factor: 5% of the workers multiply their gradient by this.
+        negative_fraction: A peer without `sampling_variance` keeps this part of the negative rows.
         muon_rate: If positive, Muon replaces Adam for the MLP's matrices.
         table_decay_fraction: If positive, Adagrad has no warm-up, and this `decay_fraction`.
         has_overlap: Whether a gradient is computed while the previous one is exchanged.
@@ -42,6 +43,7 @@ class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     sampling_variance: float | None = None
     lookahead_count: int | None = None
     attack_factor: float = 1.0
+    negative_fraction: float = 1.0
     dense_rate: float = 0.003
     muon_rate: float = 0.0
     momentum: float = 0.9
