@@ -103,10 +103,12 @@ class VectorExchange:
             self.add_vector(vector)
             self.stripes.set_total(vector, self._head.index)
 
-    def offer_total(self, link: Link) -> None:
+    def offer_total(self, link: Link, *, has_stripes: bool) -> None:
         """Stripes would cost a child in another site a round trip each, so it gets all at once."""
         total = self.stripes.total
-        if total and total.vector and total.index == self._head.index == link.head.index:
+        if total and has_stripes and total.is_large:
+            self.stripes.offer_stripes(link, is_initiator=True)
+        elif total and total.vector and total.index == self._head.index == link.head.index:
             self.offer_copy(link, total.vector, is_total=True)
 
     def offer_copy(self, link: Link, vector: Vector, *, is_total: bool = False) -> None:

@@ -93,12 +93,10 @@ class Replicator:
     def offer_entries(self, link: Link, *, is_root: bool, has_stripes: bool) -> None:
         """A peer that `is_root` computes each new entry's vector. Another may fetch its stripes."""
         log, peer_head, entry = self._log, link.head, self._find_next_entry(link)
-        if has_stripes and not is_root:
-            if entry and entry.vector:
+        if not is_root:
+            if has_stripes and entry and entry.vector:
                 self._vectors.stripes.set_total(entry.vector, peer_head.index)
-            self._vectors.stripes.offer_stripes(link, is_initiator=True)
-        elif not is_root:
-            self._vectors.offer_total(link)
+            self._vectors.offer_total(link, has_stripes=has_stripes)
         if not log.public_head.is_newer_than(peer_head) or link in self._reading_links:
             return
         if log.base.is_newer_than(peer_head):

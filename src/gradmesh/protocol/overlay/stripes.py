@@ -46,6 +46,10 @@ class StripedTotal:
     vector: Vector | None = None
     requests: dict[Link, _Request] = field(default_factory=dict)
 
+    @property
+    def is_large(self) -> bool:
+        return self.vector is None or self.vector.exceeds_one_stripe
+
     def is_named_by(self, state: StripeState) -> bool:
         return (state.index, state.digests) == (self.index, self.digests)
 
@@ -104,7 +108,7 @@ class StripeExchange:
     def offer_stripes(self, link: Link, *, is_initiator: bool) -> None:
         """Without `is_initiator`, only answer the neighbor, so that an unused link expires."""
         total, state = self.total, self._find_state(link)
-        if not (total and (state or is_initiator)):
+        if not (total and (state or (is_initiator and total.is_large))):
             return
         held_mask, request = create_mask(total.stripes), total.requests.get(link)
         requested = request.ordinal if request else None

@@ -97,6 +97,10 @@ class Vector(Struct, frozen=True, array_like=True, dict=True):
         table_bytes = sum(len(rows.gaps) + len(rows.share) for rows in self.tables)
         return len(self.share) + table_bytes + len(self.usage) + attached_bytes
 
+    @property
+    def exceeds_one_stripe(self) -> bool:
+        return self.byte_count > VECTOR_STRIPE_BYTES
+
     def list_stripes(self) -> list[Buffer]:
         """Return the encoding of all but the shares, then the parts of each share."""
         shares = self.share, *(rows.share for rows in self.tables)
