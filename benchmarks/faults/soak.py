@@ -3,13 +3,15 @@
 Usage: python -m benchmarks.faults.soak simulator [--rounds N]
        python -m benchmarks.faults.soak processes [--seconds N]
 
-One worker is killed early and never returns, and messages are lost, duplicated and cut. Exits with
-1 if the audit is not exact, or if a resource's peak in the last third of the run exceeds its peak
-in the first third by more than 10%.
+One worker is killed early and never returns, and messages are lost, duplicated and cut. Every 5 s,
+a process is killed or paused. Exits with 1 if the audit is not exact, or if a figure's peak in
+the last third of the run exceeds its peak in the first third by more than 10%.
 """
 
 import argparse
 import os
+import random
+import signal
 import sys
 import tempfile
 import time
@@ -17,7 +19,8 @@ from pathlib import Path
 
 import msgspec
 
-from benchmarks.local_runs import count_descriptors, find_pids, query_run, start_training, sum_field
+from benchmarks.local_runs import count_descriptors, query_run, start_training, sum_field
+from gradmesh.client.stop import send_signal
 from gradmesh.data.synthetic import generate_dataset
 from gradmesh.protocol import LIMITED_WEIGHT, ProtocolSettings
 from gradmesh.simulation.faults import FaultPlan
@@ -29,7 +32,9 @@ SAMPLE_COUNT = 30
 MAX_GROWTH = 1.1
 KILL_ROUND = 200
 SIMULATED_WORKER_COUNT = 4
-PROCESS_COUNT = 6
+# The smallest job with the defence, and a few more.
+PROCESS_COUNT = 22
+CHURN_SECONDS = 5
 # More than the processes can reach, so that the duration ends the run.
 PROCESS_ROUNDS = 100_000_000
 
@@ -73,8 +78,19 @@ def soak_simulator(rounds, samples):
     return is_exact and not simulator.audit().violations and error <= 1 - LIMITED_WEIGHT
 
 
+def disturb_worker(run, generator):
+    """Kill or pause one of the first half of the workers, and return after `CHURN_SECONDS`."""
+    pid = run.process_table.find_pid(generator.randrange(1, PROCESS_COUNT // 2))
+    if pid:
+        send_signal(pid, generator.choice([signal.SIGKILL, signal.SIGSTOP]))
+    time.sleep(pause_seconds := generator.uniform(0, CHURN_SECONDS))
+    if pid:
+        send_signal(pid, signal.SIGCONT)
+    time.sleep(CHURN_SECONDS - pause_seconds)
+
+
 def soak_processes(seconds, samples):
-    """Return whether no process restarted and the audit of the stopped run is exact."""
+    """Return whether no undisturbed process restarted and the audit of the stopped run is exact."""
     with tempfile.TemporaryDirectory() as directory:
         job_path = generate_dataset(Path(directory), worker_count=PROCESS_COUNT, row_count=40_000)
         job_path.write_text(
@@ -83,15 +99,16 @@ def soak_processes(seconds, samples):
         faults_path = job_path.with_name("faults.toml")
         faults_path.write_text(format_faults(PROCESS_ROUNDS))
         with start_training(job_path, "--faults", faults_path) as (run, wait_until):
-            rows = run.process_table.rows[:PROCESS_COUNT]
-            # A sample cannot read a process that is being killed.
-            wait_until(
-                lambda: rows["round"].max() > KILL_ROUND and not run.process_table.find_pid(0)
-            )
-            start = time.monotonic()
+            rows, generator = run.process_table.rows[:PROCESS_COUNT], random.Random(0)
+            wait_until(lambda: rows["round"].max() > KILL_ROUND)
+            # A restart would hide a leak.
+            undisturbed = range(PROCESS_COUNT // 2, PROCESS_COUNT)
+            pids, start = list(map(run.process_table.find_pid, undisturbed)), time.monotonic()
             for index in range(1, SAMPLE_COUNT + 1):
-                time.sleep(max(0, start + seconds * index / SAMPLE_COUNT - time.monotonic()))
-                pids = find_pids(run, PROCESS_COUNT)
+                first_round, started_at = rows["round"].max(), time.monotonic()
+                while time.monotonic() < start + seconds * index / SAMPLE_COUNT:
+                    disturb_worker(run, generator)
+                round_count = max(1, rows["round"].max() - first_round)
                 sample = {
                     "memory KiB": sum_field(pids, "status", "VmRSS"),
                     "disk bytes": sum(
@@ -99,12 +116,13 @@ def soak_processes(seconds, samples):
                     ),
                     "descriptors": count_descriptors(pids),
                     "threads": sum_field(pids, "status", "Threads"),
+                    "round ms": round(1000 * (time.monotonic() - started_at) / round_count),
                 }
                 record_sample(samples, rows["round"].max(), sample)
-        audit, network = query_run("audit", run), ProtocolSettings(rounds=1).network
-        term_count = rows["round"].max() // network.reroute_rounds
-        print(f"terms: {term_count}; starts: {rows['start_count']}; {audit}")
-        return audit["passed"] and audit["relative_error"] == 0 and rows["start_count"].max() == 1
+        audit, start_counts = query_run("audit", run), rows["start_count"]
+        print(f"starts: {start_counts}; {audit}")
+        is_exact = audit["passed"] and audit["relative_error"] == 0
+        return is_exact and start_counts[undisturbed].max() == 1
 
 
 def run_benchmark():

@@ -1,18 +1,26 @@
 """Plot the excess loss of logistic regression on fresh rows, by the number of workers.
 
-Usage: python -m benchmarks.scaling.speedup [--plot PATH] [--workers N ...] [--jobs N]
+Usage: python -m benchmarks.scaling.speedup [--plot PATH] [--workers N ...] [--jobs N] [--processes]
 
-The trees run on the real core in the simulator. The rotating hubs are a synchronous NumPy model of
-push-pull with one link for each worker and round.
+The trees run on the real core in the simulator, or with `--processes` in `gradmesh train`. The
+rotating hubs are a synchronous NumPy model of push-pull with one link for each worker and round.
 """
 
 import itertools
 import math
+import os
+import subprocess
+import sys
+import tempfile
+import zlib
+from functools import partial
 from pathlib import Path
 
 import numpy as np
 from matplotlib.figure import Figure
+from safetensors.numpy import load_file
 
+from benchmarks.local_runs import COMMAND
 from benchmarks.scaling.simulations import (
     LOCAL_STEPS,
     SITE_COUNT,
@@ -22,10 +30,12 @@ from benchmarks.scaling.simulations import (
     run_cases,
     train_model,
 )
+from benchmarks.scaling.thousand_workers import write_job
 from gradmesh.optimizers.schedule import compute_learning_rate
 from gradmesh.training.config import TrainingConfig
 from gradmesh.training.layout import ParameterLayout, TensorSpec
 from gradmesh.training.objective import compute_probabilities
+from gradmesh.worker.model_output import MODEL_FILE_NAME
 
 FEATURE_COUNT = 127
 BATCH_SIZE = 4
@@ -73,6 +83,42 @@ def train_on_trees(sources, config):
     ]
 
 
+class FreshRowTrainer:
+    """A worker's first minibatch only seeds its `FreshRows`."""
+
+    layout = ParameterLayout([TensorSpec("models", MODEL_SHAPE)])
+    _source = None
+
+    def __init__(self, config, encoding):
+        pass
+
+    def create_parameters(self, seed):
+        return np.zeros(self.layout.parameter_count, np.float32)
+
+    def compute_gradient(self, parameters, batch):
+        if self._source is None:
+            seed = zlib.crc32(batch.numeric.tobytes())
+            self._source = FreshRows(seed % SITE_COUNT, seed)
+        return 1.0, self._source.compute_values(parameters, 1)
+
+    def predict(self, parameters, batch):
+        return np.full(len(batch.labels), 0.5, np.float32)
+
+
+def train_in_processes(sources, config):
+    tables = (
+        '[model]\nfactory = "benchmarks.scaling.speedup:FreshRowTrainer"\n'
+        f"[training]\nrounds = {config.rounds}\nlocal_steps = {LOCAL_STEPS}\n"
+        f'optimizer = "sgd"\nlearning_rate = 1.0\nschedule = "{config.schedule}"\n'
+    )
+    with tempfile.TemporaryDirectory() as directory:
+        job_path, run_path = write_job(Path(directory), len(sources), tables), f"{directory}/run"
+        environment = os.environ | {"PYTHONPATH": os.pathsep.join(sys.path)}
+        command = [*COMMAND, "train", job_path, "--output-directory", run_path]
+        subprocess.run(command, env=environment, stdout=sys.stderr, check=True)
+        return load_file(f"{run_path}/{MODEL_FILE_NAME}")["models"]
+
+
 def train_on_hubs(sources, config):
     """Half of the links go to a hub. Push-sum weights keep the steps of the hubs stable."""
     count, generator = len(sources), np.random.default_rng(0)
@@ -99,15 +145,16 @@ def train_on_hubs(sources, config):
 
 
 SCHEDULES = {"gradmesh routing": train_on_trees, "rotating hubs": train_on_hubs}
+PROCESS_SCHEDULES = SCHEDULES | {"gradmesh routing": train_in_processes}
 
 
-def measure_excess_losses(schedule, worker_count, rounds):
+def measure_excess_losses(schedules, schedule, worker_count, rounds):
     """Return the final model's expected log loss above the true model's, by learning rate."""
     sources = [
         FreshRows(index * SITE_COUNT // worker_count, index) for index in range(worker_count)
     ]
     config = TrainingConfig(rounds=rounds, optimizer="sgd", learning_rate=1.0, schedule="quadratic")
-    models = SCHEDULES[schedule](sources, config).reshape(MODEL_SHAPE)
+    models = schedules[schedule](sources, config).reshape(MODEL_SHAPE)
     holdout = np.vstack([FreshRows(s, worker_count + s).sample_features(5000) for s in SITES])
     true_logits = holdout @ FreshRows.true_weights
 
@@ -135,15 +182,17 @@ def plot_losses(losses, worker_counts, rounds, path):
         axes.set_xticks(ticks, map(str, ticks))
         axes.set_xticks([], minor=True)
         axes.legend(fontsize="x-small")
-    figure.suptitle(f"Logistic regression on fresh data after {rounds} rounds (simulated network)")
+    figure.suptitle(f"Logistic regression on fresh data after {rounds} rounds")
     figure.savefig(path, dpi=110)
 
 
 def run_benchmark():
     parser = create_parser(__doc__)
     parser.add_argument("--plot", type=Path, default=Path("speedup.png"))
+    parser.add_argument("--processes", action="store_true")
     arguments = parser.parse_args()
-    losses = dict(run_cases(measure_excess_losses, SCHEDULES, arguments))
+    schedules = PROCESS_SCHEDULES if arguments.processes else SCHEDULES
+    losses = dict(run_cases(partial(measure_excess_losses, schedules), schedules, arguments))
     print("| Schedule | Workers |", *(f"{rate} |" for rate in LEARNING_RATES))
     for (schedule, count), values in losses.items():
         print(f"| {schedule} | {count} |", *(f"{value:.2e} |" for value in values))

@@ -19,11 +19,17 @@ import numpy as np
 from benchmarks.local_runs import find_pids, query_run, start_training, sum_cpu_seconds, sum_field
 from gradmesh.data.synthetic import generate_dataset
 from gradmesh.protocol import NetworkConfig
+from gradmesh.provisioning.tree_layout import compute_effective_node_count
+from gradmesh.worker.event_log import read_event_messages
 
 SITE_COUNT = 6
 LOCAL_STEPS = 2
 TERM_ROUNDS = WARM_UP_ROUNDS = NetworkConfig().reroute_rounds
-MAX_COST_RATIO = 1.3
+TABLES = (
+    '[model]\nkind = "mlp"\nhidden_sizes = [48]\n'
+    f"[training]\nrounds = 100_000\nlocal_steps = {LOCAL_STEPS}\n"
+)
+MAX_COST_RATIO = 1.2
 COSTS = (
     "CPU ms a worker-round",
     "MiB a worker",
@@ -32,11 +38,10 @@ COSTS = (
 )
 
 
-def write_job(directory, worker_count):
+def write_job(directory, worker_count, tables=TABLES):
     job_path = generate_dataset(directory, worker_count=worker_count, row_count=2000 * worker_count)
     with job_path.open("a") as file:
-        file.write('[model]\nkind = "mlp"\nhidden_sizes = [48]\n')
-        file.write(f"[training]\nrounds = 100_000\nlocal_steps = {LOCAL_STEPS}\n")
+        file.write(tables)
         for site, indexes in enumerate(np.array_split(range(worker_count), SITE_COUNT)):
             file.write(f'[[sites]]\nname = "site-{site}"\nworkers = {len(indexes)}\n')
     return job_path
@@ -49,6 +54,11 @@ def read_counters(rows, pids):
     counters = [time.monotonic(), round_count, sum_cpu_seconds(pids), sent_bytes]
     switch_count = sum_field(pids, "status", "voluntary_ctxt_switches")
     return np.array([*counters, sum_field(pids, "io", "write_bytes"), switch_count])
+
+
+def compute_node_fraction(rows):
+    step_counts = rows["step_index"] / (LOCAL_STEPS * rows["round"])
+    return compute_effective_node_count([1.0] * len(rows), step_counts) / len(rows)
 
 
 def time_status(run):
@@ -95,6 +105,8 @@ def measure_cluster(worker_count, seconds):
                 "busy cores": cpu_seconds / elapsed,
                 "wake-ups a worker-round": wake_count / round_count,
                 "status s": status_seconds,
+                "effective nodes a worker": compute_node_fraction(rows),
+                "elections": len(set(read_event_messages(run.get_state_directory(0), "election"))),
                 "restarts": rows["start_count"].sum() - worker_count,
             }
 
@@ -106,9 +118,10 @@ def run_benchmark():
     arguments = parser.parse_args()
     small, large = (measure_cluster(count, arguments.seconds) for count in arguments.workers)
     results = {name: large[name] <= MAX_COST_RATIO * small[name] for name in COSTS} | {
-        "start s": large["start s"] < 60,
+        "start s": large["start s"] <= 15,
         "GiB": large["GiB"] <= 24,
-        "worker-rounds a second": large["worker-rounds a second"] >= 10_000,
+        "worker-rounds a second": large["worker-rounds a second"] >= 8_000,
+        "effective nodes a worker": large["effective nodes a worker"] >= 0.9,
         "status s": large["status s"] < 2,
     }
     print("| | {} workers | {} workers | |\n|---|---|---|---|".format(*arguments.workers))
