@@ -1,6 +1,8 @@
 """A worker's signature is valid only for its own index, job, domain and data."""
 
-from gradmesh.protocol import SIGNATURE_SIZE, Member, Membership, Site
+import pytest
+
+from gradmesh.protocol import SIGNATURE_SIZE, Envelope, Member, Membership, Site
 from gradmesh.simulation.scenario import decode_amendment
 from gradmesh.transport.certificates import create_authority, get_public_key, issue_certificate
 from gradmesh.worker.signer import CertificateSigner
@@ -27,3 +29,14 @@ def test_signature_is_bound_to_its_context():
     assert not CertificateSigner("other", credentials[1], membership).verify(
         0, "row", b"data", signature
     )
+
+
+@pytest.mark.parametrize("count", [0, 1, 47, 100, 151])
+def test_signatures_that_are_verified_together_keep_their_order(count):
+    credentials = issue_certificate(create_authority(), 0)
+    members = [Member(0, "a", public_key=get_public_key(credentials))]
+    membership = Membership([Site("a", ("a",))], members, decode_amendment)
+    signer = CertificateSigner("job", credentials, membership)
+    signature, expected = signer.sign("row", b"data"), [i % 7 > 0 for i in range(count)]
+    envelopes = [Envelope(0, b"data" * is_valid, signature) for is_valid in expected]
+    assert list(signer.verify_all("row", envelopes)) == expected

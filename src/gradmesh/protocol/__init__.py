@@ -112,7 +112,7 @@ from gradmesh.protocol.wire.settings import (
     TrackingConfig,
     override_table,
 )
-from gradmesh.protocol.wire.signatures import SIGNATURE_SIZE, Signer, compute_digest
+from gradmesh.protocol.wire.signatures import SIGNATURE_SIZE, Envelope, Signer, compute_digest
 from gradmesh.protocol.wire.status import (
     LIMITED_WEIGHT,
     AuditVerdict,
@@ -154,6 +154,7 @@ __all__ = [
     "Entries",
     "Entry",
     "EntryId",
+    "Envelope",
     "Finding",
     "FindingKind",
     "Gradient",

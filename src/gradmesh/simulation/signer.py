@@ -1,6 +1,9 @@
 """Signatures for simulations."""
 
 import hashlib
+from collections.abc import Sequence
+
+from gradmesh.protocol import Envelope
 
 
 class KeyedHashSigner:
@@ -14,6 +17,9 @@ class KeyedHashSigner:
 
     def verify(self, index: int, domain: str, data: bytes, signature: bytes) -> bool:
         return signature == _compute_keyed_hash(index, domain, data)
+
+    def verify_all(self, domain: str, envelopes: Sequence[Envelope]) -> list[bool]:
+        return [self.verify(item.index, domain, item.content, item.signature) for item in envelopes]
 
 
 def _compute_keyed_hash(index: int, domain: str, data: bytes) -> bytes:

@@ -47,11 +47,12 @@ class WorkerDriver(EndpointDriver):
     def __init__(self, components: WorkerComponents) -> None:
         super().__init__(components)
         self._node = components.node
-        if self._node.roles.inbox.context.has_large_vectors:
+        if has_large_vectors := self._node.roles.inbox.context.has_large_vectors:
             components.exit_stack.enter_context(shorten_switch_interval())
         # Any other call may stall, on a disk or in the user's code, so none of them is inline.
         for name in get_args(QueueName):
-            self._create_executor(name, _MAX_INLINE_SECONDS if name == "vectors" else -1.0)
+            may_inline = name == "vectors" and not has_large_vectors
+            self._create_executor(name, _MAX_INLINE_SECONDS if may_inline else -1.0)
         self._queues: dict[QueueName, deque[Compute[Any]]] = {
             name: deque() for name in get_args(QueueName)
         }

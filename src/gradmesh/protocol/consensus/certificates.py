@@ -1,12 +1,13 @@
 """The proofs that an entry is certified, and that a term has started."""
 
 import statistics
+from collections.abc import Mapping
 from dataclasses import dataclass
 
 from gradmesh.protocol.consensus.roster import Rosters
 from gradmesh.protocol.wire.entries import Header, SignedHeader
 from gradmesh.protocol.wire.messages import PrematureMessageError, TermCertificate, ViewChange
-from gradmesh.protocol.wire.signatures import Envelope, Signer, decode_statement, verify_envelope
+from gradmesh.protocol.wire.signatures import Envelope, Signer, decode_statement, verify_envelopes
 
 
 def get_certified_term(certificate: TermCertificate) -> int:
@@ -53,14 +54,20 @@ class Verifier:
         self._check_term(request.term, request.next_term)
         if envelope.index not in self.rosters.get_roster(request.term).members:
             raise ValueError(f"worker {envelope.index} asks for a view change, but is no member")
-        verify_envelope(self.signer, envelope, ViewChange)
+        verify_envelopes(self.signer, [envelope], ViewChange)
         return request
 
-    def verify_certificate(self, certificate: TermCertificate) -> None:
+    def verify_certificate(
+        self, certificate: TermCertificate, verified: Mapping[int, Envelope] | None = None
+    ) -> None:
+        """`verified` has the requests that `verify_view_change` has accepted, by worker index."""
         if certificate.handover:
             self.verify_header(certificate.handover)
             return
-        terms = {self.verify_view_change(item).term for item in certificate.view_changes}
+        for item in certificate.view_changes:
+            if not verified or verified.get(item.index) != item:
+                self.verify_view_change(item)
+        terms = {decode_statement(x.content, ViewChange).term for x in certificate.view_changes}
         count = len({item.index for item in certificate.view_changes})
         if len(terms) != 1 or count < self.rosters.get_roster(min(terms)).view_change_count:
             raise ValueError(f"{count} view changes for {len(terms)} terms start no term")

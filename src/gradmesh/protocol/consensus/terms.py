@@ -90,7 +90,7 @@ class Election:
         return next((term for term in terms if self.roster.can_sign(term, mask)), self.term + 1)
 
     def receive_requests(self, envelopes: Iterable[Envelope]) -> None:
-        for envelope in envelopes:
+        for envelope in (item for item in envelopes if self.requests.get(item.index) != item):
             term = decode_statement(envelope.content, ViewChange).term
             if term > self.term:
                 raise PrematureMessageError
@@ -100,7 +100,7 @@ class Election:
 
     def receive_certificate(self, certificate: TermCertificate) -> None:
         if get_certified_term(certificate) > self.term:
-            self._verifier.verify_certificate(certificate)
+            self._verifier.verify_certificate(certificate, self.requests)
             self._accept_certificate(certificate)
 
     def follow_header(self, signed: SignedHeader) -> None:

@@ -15,7 +15,7 @@ from gradmesh.protocol.wire.signatures import (
     Signer,
     decode_statement,
     sign_statement,
-    verify_envelope,
+    verify_envelopes,
 )
 from gradmesh.protocol.wire.status import Finding
 
@@ -46,7 +46,7 @@ class NoticeBoard:
                 notice = decode_statement(envelope.content, Notice)
                 held = self._notices.get(key := (envelope.index, notice.kind == "lost_commits"))
                 if held is None or notice.sequence > held[0].sequence:
-                    verify_envelope(self._signer, envelope, Notice)
+                    verify_envelopes(self._signer, [envelope], Notice)
                     self._notices[key] = notice, envelope
                     self.envelopes ^= {envelope, *(held[1:] if held else ())}
                     self.revision += 1

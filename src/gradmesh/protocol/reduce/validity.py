@@ -8,7 +8,7 @@ from gradmesh.protocol.reduce.summaries import verify_summaries
 from gradmesh.protocol.reduce.summing import check_push
 from gradmesh.protocol.wire.entries import EntryId
 from gradmesh.protocol.wire.pushes import Push, Total, Vote
-from gradmesh.protocol.wire.signatures import Signer, verify_envelope
+from gradmesh.protocol.wire.signatures import Signer, verify_envelopes
 
 
 class Selection(NamedTuple):
@@ -62,10 +62,10 @@ def verify_push(push: Push, parent: int, context: RoundContext, signer: Signer) 
             raise ValueError(f"the total of worker {index} is not valid in this round")
         if vote.parent not in parents:
             raise ValueError(f"worker {index} did not push to any worker before it in the push")
-        if context.roster.is_defended:
-            verify_envelope(signer, envelope, Vote)
         parents.discard(parent if envelope is push.envelopes[0] else -1)
         parents.add(index)
+    if context.roster.is_defended:
+        verify_envelopes(signer, push.envelopes, Vote)
     if is_conflict and not _find_duplicates([push]):
         raise ValueError("a push has one vote twice")
     if not is_conflict:

@@ -4,7 +4,7 @@ A connection authenticates only its two ends. A signature covers opaque bytes, s
 verify and relay a statement with fields that its own release does not know.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable, Sequence
 from functools import cache
 from typing import Annotated, Any, Protocol, TypeVar
 
@@ -34,6 +34,10 @@ class Signer(Protocol):
         """Return whether worker `index` signed `data` in `domain`."""
         ...
 
+    def verify_all(self, domain: str, envelopes: Sequence["Envelope"]) -> Iterable[bool]:
+        """Return the result of `verify` for each. It may use several threads."""
+        ...
+
 
 class Envelope(Struct, frozen=True, array_like=True):
     """An encoded statement of worker `index`. The name of the statement's class is the domain."""
@@ -53,11 +57,14 @@ def sign_statement(signer: Signer, index: int, statement: Struct) -> Envelope:
     return Envelope(index, content, signer.sign(type(statement).__name__, content))
 
 
-def verify_envelope(signer: Signer, envelope: Envelope, statement_type: type[Struct]) -> None:
-    """Raise ValueError unless the signature is valid."""
+def verify_envelopes(
+    signer: Signer, envelopes: Sequence[Envelope], statement_type: type[Struct]
+) -> None:
+    """Raise ValueError unless all signatures are valid."""
     domain = statement_type.__name__
-    if not signer.verify(envelope.index, domain, envelope.content, envelope.signature):
-        raise ValueError(f"a {domain} lacks a valid signature of worker {envelope.index}")
+    for envelope, is_valid in zip(envelopes, signer.verify_all(domain, envelopes), strict=True):
+        if not is_valid:
+            raise ValueError(f"a {domain} lacks a valid signature of worker {envelope.index}")
 
 
 def decode_statement(content: Buffer, statement_type: type[Statement]) -> Statement:
