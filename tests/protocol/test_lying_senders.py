@@ -55,12 +55,12 @@ def test_altered_copies_change_no_honest_weight(has_own_digest):
     assert_honest_weights(simulator, attacker)
 
 
-AWAITS_ITS_SITE = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="each term waits for the attacker's whole site"
+CAUSES_REPAIRS = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the job repairs its exclusions"
 )
 
 
-@pytest.mark.parametrize("attacker", [22, pytest.param(4, marks=AWAITS_ITS_SITE)])
+@pytest.mark.parametrize("attacker", [22, pytest.param(4, marks=CAUSES_REPAIRS)])
 def test_a_worker_with_several_parents_neither_stalls_the_job_nor_removes_a_worker(attacker):
     faults = [{"kind": "gradient_scale", "workers": [attacker], "scale": 1, "extra_pushes": 3}]
     simulator = create_simulator(TOPOLOGY, ROUND_COUNT, faults)

@@ -480,13 +480,16 @@ class Node:
         if is_silent:
             roles.router.restore_parent(self._log.head.index, now)
             discovery.update_masks(self._log.head, is_recovering=self.reported_round is None)
-        present_mask = discovery.reachable_mask if is_silent else self.state.voter_mask
+        # `reachable_mask` grows by a hop in each tick, so a long round must not start a search.
+        is_slow = self.waits.state.wait_reason in (None, "gradients", "stragglers")
+        is_searching = is_silent and (self._is_final or not is_slow)
+        present_mask = discovery.reachable_mask if is_searching else self.state.voter_mask
         member_mask = 0
         for mask in self._verifier.rosters.list_member_masks(self.committed_version, roles.term):
             member_mask |= mask
         if present_mask:
             absent_mask = member_mask & ~(present_mask | self.completion.finished_mask)
-            discovery.probe_workers(absent_mask, present_mask.bit_count(), now)
+            discovery.probe_workers(absent_mask, now)
         if not self._is_final:
             self._check_progress(now)
 

@@ -68,7 +68,7 @@ class TermRoles:
             has_large_vectors=context.has_large_vectors,
             slow_mask=context.slow_mask,
         )
-        self._avoid_barred_workers(context)
+        self._avoid_workers(context, context.clip_state.barred_mask)
         self.watchdog = Watchdog(index, election, self.router, timeouts, network, now)
         self.inbox = Inbox(index, verifier.signer, context, checker, emit, now)
         self.aggregator = Aggregator(self.inbox, self.router, emit)
@@ -126,7 +126,7 @@ class TermRoles:
                 self._vectors.offer_copy(link, vector)
                 self._links.mark_due([link])
         self.inbox.start_round(context, now)
-        self._avoid_barred_workers(context)
+        self._avoid_workers(context, context.clip_state.barred_mask | self.inbox.excluded_mask)
         if self.leader:
             self.leader.start_round()
 
@@ -204,8 +204,8 @@ class TermRoles:
         )
         return next((link for link in links if link in self._links.live_links), None)
 
-    def _avoid_barred_workers(self, context: RoundContext) -> None:
-        mask = context.clip_state.barred_mask & ~(1 << context.roster.get_leader(self.term))
+    def _avoid_workers(self, context: RoundContext, mask: int) -> None:
+        mask &= ~(1 << context.roster.get_leader(self.term))
         self.router.suspects.update(list_indexes(mask))
 
     def _is_current(self, term: int) -> bool:

@@ -56,7 +56,7 @@ class Discovery:
             self.recovering_mask |= mask if link.head == head else mask & 1 << link.peer
         self.reachable_masks = tuple(map(encode_mask, masks))
 
-    def probe_workers(self, absent_mask: int, searcher_count: int, now: float) -> None:
+    def probe_workers(self, absent_mask: int, now: float) -> None:
         """Take this worker's share of the probes of one tick."""
         membership, index, links = self._membership, self._index, self._links
         if self._version != membership.version:
@@ -64,7 +64,9 @@ class Discovery:
             peers = [peer for peer in workers if membership.can_dial(index, peer)]
             self._order = cycle(sorted(peers, key=lambda peer: hash((index, peer))))
             self._version, self._peer_count = membership.version, len(peers)
-        count = -(-self._peer_count // (_SEARCH_TICK_COUNT * max(1, searcher_count)))
+        count = 1
+        if len(self.reachable_masks) == MAX_HOP_COUNT:
+            count = -(-self._peer_count // (_SEARCH_TICK_COUNT * self.reachable_mask.bit_count()))
         for peer in islice(self._order, count):
             has_failed = peer in membership.members and not links.is_responsive(peer, now)
             if has_failed or absent_mask >> peer & 1:

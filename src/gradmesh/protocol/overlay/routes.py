@@ -15,6 +15,8 @@ from gradmesh.protocol.wire.masks import decode_mask
 from gradmesh.protocol.wire.messages import Path
 
 _SEARCH_WIDTH = 3
+# A search tries this many peers in two liveness timeouts, and then needs no further handshake.
+_MAX_SWEPT_COUNT = 48
 # After a leader's failure, outdated paths would otherwise be tried in every order.
 _MAX_REROUTES_PER_TICK = 2
 
@@ -59,7 +61,11 @@ class Router:
         self._restored_peers: set[int] = set()
         absent = {peer for peer in self._ancestors if present_mask and not present_mask >> peer & 1}
         self.suspects = absent - {roster.get_leader(term)}
-        self._lost_at = -math.inf
+        for link in map(links.get_link, self._ancestors[:-1]):
+            # That worker may have started since it refused a dial.
+            if link.asked_at == -math.inf:
+                link.asked_at = math.inf
+        self._lost_at = self._updated_at = -math.inf
         self._reroute_count = 0
         self._cosigners = roster.list_cosigners(term) if term else []
         self._upcoming_peers: list[int] = []
@@ -72,6 +78,7 @@ class Router:
         self.lagging_mask = self.silent_mask = self.rejoining_mask = 0
 
     def update_routes(self, now: float) -> None:
+        self._updated_at = now
         if self.is_leading:
             self.path = ()
         else:
@@ -162,7 +169,7 @@ class Router:
         peers = self._list_role_peers(self._term, self._cosigners, (self.path or ())[:1])
         peers += self._searched_peers + self._list_better_parents()
         if not self._is_settled:
-            peers += self._ancestors + self._upcoming_peers
+            peers += self._list_dialed_ancestors() + self._upcoming_peers
         peers += [peer for peer, link in self.children.items() if link.is_dialed]
         return [*filter(None, [self.parent]), *map(self._links.get_link, peers), *self.stripe_links]
 
@@ -174,10 +181,21 @@ class Router:
     def _is_settled(self) -> bool:
         return self.is_leading or not (self.parent is None or self.parent.peer in self.suspects)
 
+    def _list_dialed_ancestors(self) -> list[int]:
+        """Stop at one that answers, or at two that may. Otherwise all would dial the leader."""
+        links, untried_count = self._links, 0
+        for count, link in enumerate(map(links.get_link, self._ancestors), 1):
+            if link.peer not in self.suspects:
+                untried_count += links.is_responsive(link.peer, self._updated_at)
+                if link in links.live_links or untried_count == 2:
+                    return self._ancestors[:count]
+        return self._ancestors
+
     def _list_better_parents(self) -> list[int]:
         """A change of parents can cost a worker one round, which only large vectors justify."""
-        parent = self.parent if self._has_large_vectors else None
-        peers = takewhile(lambda peer: parent and peer != parent.peer, self._ancestors)
+        if not (self._has_large_vectors and (parent := self.parent)):
+            return []
+        peers = takewhile(lambda peer: peer != parent.peer, self._list_dialed_ancestors())
         return [i for i in peers if i not in self.suspects and i not in self._restored_peers]
 
     def _list_role_peers(
@@ -257,11 +275,15 @@ class Router:
         return min(ranks, key=ranks.__getitem__)
 
     def _search_parents(self) -> None:
+        """Try new peers. In a large job, keep those that search too, and will announce a path."""
         if self._search_order is None:
             can_dial, index = self._roster.membership.can_dial, self._index
             peers = [peer for peer in self._roster.members if can_dial(index, peer)]
             # Each worker has its own order, so that together they soon try every peer.
             self._search_order = cycle(sorted(peers, key=lambda x: hash((index, self._term, x))))
-        self._searched_peers = list(islice(self._search_order, _SEARCH_WIDTH))
+        is_large, live_links = len(self._roster.members) > _MAX_SWEPT_COUNT, self._links.live_links
+        links = map(self._links.get_link, dict.fromkeys(self._searched_peers) if is_large else ())
+        peers = [link.peer for link in links if link in live_links and link.state.path is None]
+        self._searched_peers = peers + list(islice(self._search_order, _SEARCH_WIDTH - len(peers)))
         for link in self.list_kept_links() if self._searched_peers else ():
             self._links.request_probe(link)

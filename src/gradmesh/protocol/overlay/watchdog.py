@@ -55,14 +55,15 @@ class Watchdog:
             self._resign_at = -math.inf
         self._entry_count += 1
         voter_mask = decode_mask(header.voters)
+        # A worker whose late total is in the sum has not been omitted.
+        contributors = header.round_sum.contributors if header.round_sum else b""
+        omitted_mask = ~(voter_mask | decode_mask(contributors))
         if voter_mask >> self._index & 1:
             self._omission_count = max(0, self._omission_count - 1)
-        elif not (
-            header.round_sum and decode_mask(header.round_sum.contributors) >> self._index & 1
-        ):
+        elif omitted_mask >> self._index & 1:
             self._omission_count += has_pushed
         is_faulty = self._entry_count > 2 * self._network.reroute_rounds + _SPARE_ENTRY_COUNT
-        is_faulty |= (election.request_mask & ~voter_mask).bit_count() > roster.attacker_count
+        is_faulty |= (election.request_mask & omitted_mask).bit_count() > roster.attacker_count
         if self._omission_count >= _OMISSIONS_PER_LEVEL * max(1, len(self._router.path or ()) - 1):
             self._omission_count = 0
             is_faulty |= not self._router.suspect_parent()

@@ -172,7 +172,8 @@ class SumChecker:
         check.round_count += has_voted
         has_timed_out = now > check.asked_at + self._links.timeout_seconds / 2
         if has_timed_out and check.round_count > _ANSWER_ROUNDS + len(check.inputs):
-            self._check = None
+            # One missing answer names nobody, so the next check follows at once.
+            self._check, self._unchecked_aggregator = None, check.summary.aggregator
             self._report_failure(FailedCheck(check.parent, check.entry.index))
 
     def _forward_input(self, message: CheckInput) -> None:

@@ -69,6 +69,8 @@ class Contributor:
         self._task_model_number = 0
         self._retry_at = math.inf
         self._is_slow = False
+        # The latest long pause by its position, at which a loop may pause again in a repair.
+        self._pause_seconds: dict[int, float] = {}
         self._lookahead: Lookahead | None = None
         self.started_at, self.finished_at = math.inf, -math.inf
         self.expected_seconds: float | None = None
@@ -137,7 +139,8 @@ class Contributor:
         self._task_model_number = plan.model_number
         self._task_key, self.started_at, self.expected_seconds = key, now, None
         if self._step_durations and not plan.needs_validation:
-            self.expected_seconds = statistics.median_high(self._step_durations) * step_count
+            seconds = statistics.median_high(self._step_durations) * step_count
+            self.expected_seconds = self._pause_seconds.get(plan.position, seconds)
         run = partial(compute_contribution, self._learner, task, self._index, context)
         return Compute("learner", run, partial(self._finish_gradient, task, pace), step_count)
 
@@ -184,6 +187,9 @@ class Contributor:
             start = task.step_index + (self._lookahead.used_count if self._lookahead else 0)
             step_count = min(task.step_count, result.total.next_step_index - start)
             self._step_durations.append((now - self.started_at) / max(1, step_count))
+        seconds, timeout = now - self.started_at, self._settings.network.liveness_timeout_seconds
+        if self.expected_seconds and seconds > self.expected_seconds + timeout:
+            self._pause_seconds = {task.position: seconds}
         self.started_at = self._retry_at = math.inf
         self.finished_at = now
         if result.total.weight:

@@ -11,6 +11,7 @@ from typing import NamedTuple
 
 from gradmesh.protocol.consensus.roster import count_attackers
 from gradmesh.protocol.overlay.links import LinkTable
+from gradmesh.protocol.overlay.trees import FAN_OUT
 from gradmesh.protocol.reduce.context import RoundContext
 from gradmesh.protocol.reduce.inbox import Inbox
 from gradmesh.protocol.wire.masks import create_mask, list_indexes
@@ -41,6 +42,7 @@ def find_expected_workers(inbox: Inbox, subtree: Subtree) -> int:
     """Without a tolerated attacker, that is everybody who makes progress."""
     context = inbox.context
     mask = subtree.connected_mask & ~subtree.lagging_mask & context.roster.mask
+    mask &= ~inbox.excluded_mask
     if context.roster.attacker_count and context.needs_totals:
         mask &= context.plan.awaited_mask | context.contributor_mask
     return mask
@@ -136,7 +138,7 @@ class RoundDeadline:
     def find_deadline(self, subtree: Subtree, now: float) -> float:
         """Call it once a quorum has answered."""
         inbox, deadline = self._inbox, self._find_straggler_deadline(subtree, now)
-        mask = subtree.rejoining_mask & inbox.context.roster.mask
+        mask = subtree.rejoining_mask & inbox.context.roster.mask & ~inbox.excluded_mask
         is_rejoining = mask and mask & ~inbox.find_workers_with_totals()
         return max(deadline, self._pace_deadline) if is_rejoining else deadline
 
@@ -183,6 +185,9 @@ class RoundDeadline:
     def _may_run(self, mask: int, since: float, now: float) -> bool:
         """Probe the workers in `mask`, and return False once all have refused or are silent."""
         links, context, may_run = self._links, self._inbox.context, False
+        if mask.bit_count() > FAN_OUT:
+            # An aggregator has failed, and so many handshakes would stall the leader.
+            return True
         for peer in list_indexes(mask):
             accepted, dialed = links.get_link(peer, is_dialed=False), links.get_link(peer)
             can_probe = context.roster.membership.can_dial(
