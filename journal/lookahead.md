@@ -2,4 +2,57 @@
 
 ## Problem
 
-Without overlap, a worker of the reference task idles for half of each round. With overlap, the whole gradient is one step old, the dense layers oscillate, and the job needs twice the rounds.
+Without overlap, a worker of the reference task idles for half of each round. With overlap, the whole gradient is one step old, and SOAP needs a lower rate and more momentum. Once
+row-sampling.md had halved the cost of a row, rounds mattered more than rows, and overlap needs twice as many of them.
+
+The two parts of the model are short of different things. Most table rows are seen a few times in a job, so they need rows, and hardly interact with the last step. The dense layers have
+rows to spare, and need fresh steps.
+
+## Options
+
+`search.py` of commit b82e95e8, in lockstep, with 6 workers and a sixteenth of the model, seed 0, one run each. Runs that differ only in their sample are about 0.0002 apart, and 0.0006 is a tenth of the rows.
+The first seven rows are 24 rounds of 12 batches, of which the given part is evaluated at the previous model.
+
+| Stale part | Dense layers | Table | Loss |
+|---|---|---|---|
+| None | | | 0.1257 |
+| Half | **Fresh rows only** | **All rows** | 0.1259 |
+| Half | All rows | All rows | 0.1272 |
+| Three quarters | **Fresh rows only** | **All rows** | 0.1265 |
+| Three quarters | All rows | All rows | 0.1313 |
+| Three quarters | All rows, plus the fresh rows' change between the two models | All rows | 0.1263 |
+| Three quarters | The same | The same correction; 0.4 times it | 0.1268; 0.1261 |
+| 24 rounds of only the 6 fresh batches | | | 0.1293 |
+| Overlap, 48 rounds of 5 batches, the best of 14 settings | All rows | All rows | 0.1272 |
+
+The correction, as in SARAH, is unbiased for every tensor, and so would also serve a dense model. It evaluates the fresh rows twice, and gains nothing here over dropping the stale dense gradient.
+Dropping it also saves a third of a stale row's products.
+
+For overlap I tried a gradient one step ahead, for all tensors or the table alone, momentum on the table, 0 and 2 Nesterov terms, a longer warm-up, and other rates for each layer. None gained more than 0.0004.
+
+## At full size
+
+`python -m benchmarks.peers.tune reference --system gradmesh --autocast`, with default settings. Seed 0 has the target 0.1371.
+
+| Rounds | Fresh batches | Lookahead | Loss |
+|---|---|---|---|
+| 22 | 4 | 0 | 0.1433 |
+| 22 | 4 | 10 | 0.1369 |
+
+## Design
+
+- **The rows are additional.** If they were a part of `local_steps`, round 0 would have to compute all of them, and the time limit would depend on the last wait. As it is, a round's own work is unchanged,
+  and a worker that was faster than the others now has a use for its idle time.
+- **The core schedules the parts,** on the learner's queue. A thread inside the learner would need no change of the protocol, but the simulator could not replay it, and an exit would have to join it.
+- **Normal priority.** A step waits for the part in progress. At a low priority, on a busy machine, that part could take seconds.
+- **One wrapper for all learners.** A part is an ordinary gradient whose dense part is ignored, so built-in models get it too, and a module's buffers and writes need no new rule.
+- **The floor of the row rule** is divided by the most minibatches that a gradient can have. It stands for one row's gradient, and a lower one costs little.
+- **One epoch at most.** Tables overfit in a second one, so the default reads only what the smallest shard has to spare.
+
+The cost: a push has about twice the table rows. On shared cores there is no idle time: 24 workers on 4 cores took 1.08 s a round instead of 0.62 s, for a loss of 0.0872 instead of 0.0929.
+So the default needs sites with addresses.
+
+## Wrong guesses
+
+- I looked for a step that tolerates a stale gradient, as the last round had. The answer was to ask which tensors need the extra rows at all.
+- I expected 6 workers to predict the full size. They did for this design, but not for the optimizer's settings: see row-optimizer.md.

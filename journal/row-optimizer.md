@@ -140,3 +140,40 @@ Without overlap, ours and Adam need 210 to 230 batches, and ours includes the te
 | Adam on 40M values | 1.6 GB | 130 ms | 115 ms |
 
 The reference model has about 100 tiles, so a step is 141 ms of CPU. Fused multiply-adds would halve the products, but a processor without them could not repeat the bits at a usable speed.
+
+## A second search, for few rounds
+
+With cheaper rows, the best schedule has about 24 rounds. `search.py` of commit b82e95e8 ran about 130 variants in lockstep, with 6 workers and a sixteenth of the model. It was written for a GPU, and none was available.
+The changes are from 0.1277, at 24 x 10, in units of 0.0001, one run each. The noise is about 2, and 6 is a tenth of the rows.
+
+| Change | Loss |
+|---|---|
+| 44 x 6 | -20 |
+| A batch that grows sevenfold in the first 40% of the rounds; in all of them | -9; -4 |
+| The table's floor times 0.3; 3; 10 | -5; +6; +27 |
+| The table's rate never falls; falls over 60% | -5; +8 |
+| The table's rate times 0.5; 2 | +8; -3 |
+| Momentum on the table; sums that forget; columns whitened; sharpened; a larger first step | -2; -2; +2; 0; -2 |
+| The power 3/4 of the sum, the best of four | +11 |
+| The last layer's rate times 3; the first layer's times 2.5; the biases' times 0.3 | -5; -4; +3 |
+| The dense rate times 0.6; 1.6 | +13; +3 |
+| Momentum 0.85; 0.5; 0 or 2 Nesterov terms | -2; +1; -1 |
+| Three power iterations; `beta2` of 0.8; a longer warm-up; a constant first half | -3; +2; +1; -1 |
+| Averaged weights with a shorter decay; weight decay | +10; +44 |
+| `sampling_variance` of 0; 0.2; 0.4, at 44 x 6 | -4; +4; +12 |
+
+So no single idea gains more than a sixth of the rows. With the best of them, 120 x 2 is only 11 below 24 x 10: few rounds already cost little.
+
+The small size misled me. At full size, 22 rounds of 4 batches with a lookahead of 10 end at 0.13693. The lower floor and the constant table rate together give 0.13646. Adding the last layer's rate and momentum 0.8, which gained 7 more at
+the small size, gives 0.13655. Tiles of 64, which would halve the step, then give 0.13704.
+
+On seven public sets, in lockstep, with 24 and 256 rounds and two seeds each:
+
+| Change | Held-out loss | Verdict |
+|---|---|---|
+| The last layer's rate times 3 | -0.8% to +1.1%, and up to +10% for a module that overfits | Rejected |
+| Momentum 0.8 | -0.4% to +0.3%, and up to +3.4% | Rejected |
+| A sparse table's rate falls only in the last 5% | Up to +0.8% | Rejected |
+| Its floor times 0.3 | -0.05% to +0.1% | |
+
+The growing batch is not built. The lookahead has a part of its effect, since an untrained model's rows cost twice as much.

@@ -41,3 +41,36 @@ forward passes, and a difference turns the sampling off and repeats the gradient
 My first limit for the rarer label was 10%. Some workers of the reference task are above that, and would have set the pace with full gradients, although they keep only a third of their rows.
 
 A peer can use the same method, and the benchmark's setting `sampling_variance` gives it to one. It is a gain of the defaults, and not of the architecture.
+
+## Estimated logits
+
+The forward pass of all rows was then over half of a gradient, and its products ran at the processor's limit. It only selects rows, so an estimate would do, and any estimate leaves the gradient unbiased.
+
+I first hoped for sparse activations, which would make every product cheaper and exact. Adam leaves 12% of the second layer active, and 80% of its units dead. SOAP keeps 45% active, and none dead.
+
+The table has the rows kept for an added variance of 0.1, and the variance that the true residuals then give. It is the mean of three workers with 32,768 rows each, and a trained model of full size.
+
+| Estimate, fitted on the logits of the first 1,024 rows | Variance of its error | Rows kept | True added variance |
+|---|---|---|---|
+| Exact logits | 0 | 24.6% | 0.100 |
+| The label alone | 1.11 | 54.5% | 0.091 |
+| Linear in the first layer's input | 0.34 | 30.8% | 0.110 |
+| That, and 128 of its rectified units | 0.08 | 25.8% | 0.103 |
+| **256 rectified units** | 0.05 | 25.3% | 0.102 |
+| The same on 512 rows | 0.07 | 25.7% | 0.102 |
+| 512 units | 0.03 | 25.1% | 0.100 |
+
+The regression's leave-one-out error enters the probabilities. So a useless fit degrades to the second row, which still costs less than the forward pass of all rows did, and needs no fallback.
+It is fitted again for each model, so a gradient depends on no earlier round. Low-rank copies of each matrix would have cost a quarter of the forward pass, by calculation, against 3% here.
+
+| CPU time of 40,960 rows, on one core of a busy Xeon limited to AVX2 | Seconds |
+|---|---|
+| No sampling | 7.09 |
+| Exact logits | 3.89 |
+| Estimated logits, with passes of 2,048 rows; of 1,024 | 1.92; 1.98 |
+
+Matrix products are 90% of what is left. An untrained model keeps half of the rows, so the first rounds take twice as long. On the public set `stops`, with 12% positives and layers of 256, 24 rounds ended 0.1% below the unsampled loss.
+
+The time limit now acts on the passes, and no longer on the selection. A gradient's reported loss is that of the estimates, corrected by the sample.
+
+A peer can simply drop negative rows, which is common practice, so the benchmark has `negative_fraction`. It needs more rows for the same loss, and the reference task has some to spare.

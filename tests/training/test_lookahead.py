@@ -177,9 +177,10 @@ def test_the_default_reads_only_spare_rows_of_a_large_job_across_sites(
         keys = np.random.default_rng(index).integers(50, size=200 + 100 * index)
         columns = {"key": np.char.add("k", keys.astype(str)), "label": keys % 2}
         pq.write_table(pa.table(columns), tmp_path / f"{index:02}.parquet")
-    sites = ", ".join(f'{{ name = "s{i}", workers = {n} }}' for i, n in enumerate(site_sizes))
+    hosts = [[f"site{i}-{j}:7400" for j in range(size)] for i, size in enumerate(site_sizes)]
+    sites = [f'name = "s{i}", workers = {len(h)}, addresses = {h}' for i, h in enumerate(hosts)]
     (tmp_path / "job.toml").write_text(
-        f'sites = [{sites}]\ndata.shards = "*.parquet"\n'
+        f'sites = [{{{"}, {".join(sites)}}}]\ndata.shards = "*.parquet"\n'
         f"training.rounds = {rounds}\ntraining.batch_size = 2\n{tables}"
     )
     assert check_job(tmp_path / "job.toml").manifest.job.training.lookahead_steps == expected

@@ -134,9 +134,10 @@ def check_job(
     training = resolve_local_steps(
         job.training, given_keys, encoding.positive_rate, row_counts, job.data.weighting
     )
-    # Rounds within a site leave little idle time, and a job that waits for all is reproducible.
-    has_idle_time = len(sites) > 1 and len(members) >= MEMBERS_PER_ATTACKER
-    if layout.sparse_names and has_idle_time and not job.tracking.overlap:
+    # Only a round across sites of separate machines leaves cores idle. A small job is reproducible.
+    has_idle_time = len(sites) > 1 and any(site.addresses for site in job.sites)
+    has_idle_time &= len(members) >= MEMBERS_PER_ATTACKER and not job.tracking.overlap
+    if layout.sparse_names and has_idle_time:
         training = resolve_lookahead_steps(training, given_keys, row_counts)
     training = resolve_validation_fraction(
         training, given_keys, encoding.positive_rate, sum(row_counts)

@@ -94,7 +94,7 @@ def resolve_lookahead_steps(
     """Let the lookahead read only rows that every shard has to spare, since tables overfit."""
     if "lookahead_steps" in given_keys or config.optimizer != "soap":
         return config
-    step_count = min(filter(None, row_counts)) // (config.horizon_rounds * config.batch_size)
+    step_count = min(filter(None, row_counts), default=0) // (config.rounds * config.batch_size)
     local_steps = config.min_local_steps
     spare_count = min(step_count - local_steps, _MAX_LOOKAHEAD_RATIO * local_steps)
     return replace(config, lookahead_steps=max(0, spare_count))
