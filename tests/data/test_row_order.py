@@ -73,7 +73,7 @@ def test_restart_reuses_the_plan_unless_it_may_be_wrong(write_file, monkeypatch,
         write_file("shard/1.parquet", {"row": [0, 1], "label": [0, 1]})
     expected = read_rows(path, [500], "new-cache")
     if change is None:
-        monkeypatch.delattr(segments, "count_group_rows")
+        monkeypatch.delattr(segments, "open_parquet")
         monkeypatch.delattr(segments, "iterate_group_slices")
     np.testing.assert_array_equal(read_rows(path, [500]), expected)
 

@@ -299,9 +299,10 @@ class GrowingShard:
                 previous=previous,
                 config=self._config,
             )
+            sampler.read_batch(self._step_index)
             if is_scan:
                 self.prepare_sampler(sampler)
-            sampler.read_batch(self._step_index)
+                sampler.read_batch(self._step_index)
         except GradmeshError:
             shutil.rmtree(cache_directory, ignore_errors=True)
             raise

@@ -27,10 +27,10 @@ def find_owned_buckets(
         for index, shard in enumerate(shards):
             if not shard.row_count:
                 continue
-            row_weight = 1 / shard.row_count if config.weighting == "workers" else 1
+            row_weight = shard.compute_row_weight(config)
             key_counts = shard.columns[feature.name].key_counts
             pairs = list_bucket_counts(feature, key_counts, encoding.format_version)
-            uncounted_row_count = shard.row_count - sum(count for _, count in pairs)
+            uncounted_row_count = shard.profiled_row_count - sum(count for _, count in pairs)
             base_weight += row_weight * uncounted_row_count / feature.bucket_count
             for bucket, count in pairs:
                 weights[bucket][index] += row_weight * count

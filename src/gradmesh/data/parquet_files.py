@@ -112,6 +112,13 @@ def count_stored_rows(metadata: pq.FileMetaData) -> list[int]:
     return row_counts
 
 
+def count_live_rows(file: DataFile, parquet: pq.ParquetFile) -> list[int]:
+    """As `count_stored_rows`, without deleted rows."""
+    row_counts = count_stored_rows(parquet.metadata)
+    masks = split_deletion_mask(file, row_counts)
+    return [int(np.count_nonzero(~mask)) for mask in masks] or row_counts
+
+
 def split_deletion_mask(file: DataFile, row_counts: list[int]) -> list[NDArray[np.bool_]]:
     """Return one mask for each row group, or an empty list if no row is deleted."""
     if not (file.table_entry and file.table_entry.deletion_mask):

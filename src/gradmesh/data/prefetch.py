@@ -24,18 +24,18 @@ class Prefetcher(Generic[PartType]):
     def __init__(self, load_part: Callable[[int], PartType], *, is_enabled: bool) -> None:
         self._load_part = load_part
         self._executor = ThreadPoolExecutor(1, "prefetch") if is_enabled else None
-        self._part: PartType | None = None
+        self.part: PartType | None = None
         self._next_part: Future[PartType] | None = None
 
     def get_part(self, position: int) -> PartType:
         """Return the part that holds `position`. The second use of a part starts the prefetch."""
-        if self._part is not None and position in self._part.positions:
+        if self.part is not None and position in self.part.positions:
             if self._executor and self._next_part is None:
-                self._next_part = self._executor.submit(self._load_part, self._part.positions.stop)
-            return self._part
-        self._part = None
-        self._part = self._take_next_part(position) or self._load_part(position)
-        return self._part
+                self._next_part = self._executor.submit(self._load_part, self.part.positions.stop)
+            return self.part
+        self.part = None
+        self.part = self._take_next_part(position) or self._load_part(position)
+        return self.part
 
     def close(self) -> None:
         """Wait for a load in progress."""

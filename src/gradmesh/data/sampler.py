@@ -158,6 +158,13 @@ class ShardSampler:
             position += len(indexes)
         return parts[0] if len(parts) == 1 else concatenate_batches(parts)
 
+    def find_sample_step(self, row_count: int) -> int:
+        """Return a step from which `row_count` rows are distinct. A loaded segment is preferred."""
+        segment = self._segments.part if self._segment_count > 1 else None
+        if segment is None or len(segment.positions) < row_count + 2 * self._batch_size:
+            return 0
+        return -(-segment.positions.start // self._batch_size)
+
     def has_row_identity(self, file: DataFile) -> bool:
         return self._roles is not None and self._roles.has_identity(file, self._encoding)
 

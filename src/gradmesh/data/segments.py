@@ -14,12 +14,13 @@ from numpy.typing import NDArray
 
 from gradmesh.data.columns import ColumnSelection
 from gradmesh.data.config import DataConfig, normalize_name
+from gradmesh.data.data_file import DataFile
 from gradmesh.data.encoding import FeatureEncoding
 from gradmesh.data.files import is_parquet, read_chunks, translate_read_errors
 from gradmesh.data.keys import encode_keys
 from gradmesh.data.memo import Memo
-from gradmesh.data.parquet_files import open_parquet, read_statistics
-from gradmesh.data.sources import ALL_TIMES, Source, count_group_rows, iterate_group_slices
+from gradmesh.data.parquet_files import count_live_rows, open_parquet, read_statistics
+from gradmesh.data.sources import ALL_TIMES, Source, iterate_group_slices
 from gradmesh.data.values import parse_labels, parse_row_times
 
 # Neighboring rows resemble each other, so a segment's sampling error depends on its row groups.
@@ -31,6 +32,7 @@ _MIN_FREQUENT_KEY_ROWS = 16
 _MAX_MISSING_KEY_FRACTION = 0.05
 # Reading the labels of more rows would delay a start by minutes.
 MAX_LABEL_SCAN_ROW_COUNT = 1 << 30
+_NO_ROW_GROUPS = [-1]
 
 
 class RowGroup(Struct, frozen=True, gc=False):
@@ -50,6 +52,13 @@ class Stripes(Struct, frozen=True):
 
     def compute_row_mask(self) -> NDArray[np.bool_]:
         return np.isin(np.arange(self.group.row_count) % self.group.stripe_count, self.indexes)
+
+
+class _Footer(Struct, array_like=True):
+    """`labels` has the label of each row group that is known to have only one."""
+
+    row_counts: list[int]
+    labels: dict[int, int]
 
 
 class StratifiedPartition:
@@ -111,18 +120,22 @@ def plan_segments(
     memo: Memo,
 ) -> tuple[list[RowGroup], int]:
     """Return the row groups and the segment count, which is 1 for a shard that is loaded whole."""
-    digests, groups = [source.compute_digest() for source in sources], list[tuple[Source, int]]()
     # Most shards with CSV files have no others, and need no memo.
     if not (sources and is_parquet(sources[0].file.path)):
         return [], 1
-    row_counts: list[int] = []
-    for source, digest in zip(sources, digests, strict=True):
-        count_rows = partial(_count_stored_rows, source)
-        counts = memo.get_value(f"rows {digest}", dict[int, int], count_rows)
-        if -1 in counts:
+    digests = {
+        file: Source(file).compute_digest() for file in dict.fromkeys(s.file for s in sources)
+    }
+    label, footers = normalize_name(config.label), dict[DataFile, _Footer]()
+    for file, digest in digests.items():
+        read_footer = partial(_read_footer, file, label)
+        footers[file] = memo.get_value(f"footer {label} {digest}", _Footer, read_footer)
+        if footers[file].row_counts == _NO_ROW_GROUPS:
             return [], 1
-        groups += ((source, index) for index in counts)
-        row_counts += counts.values()
+    row_counts = {file: footer.row_counts for file, footer in footers.items()}
+    source_groups = [source.select_groups(row_counts) for source in sources]
+    groups = [(s, i) for s, indexes in zip(sources, source_groups, strict=True) for i in indexes]
+    row_count = sum(sum(item.values()) for item in source_groups)
 
     def count_segments(group_count: int, row_count: int) -> int:
         """Two segments are cached at a time, so fewer than three save nothing."""
@@ -130,23 +143,28 @@ def plan_segments(
         count = min(group_count // MIN_ROW_GROUP_COUNT, max_count)
         return count if count > 2 else 1
 
-    if (segment_count := count_segments(len(groups), sum(row_counts))) == 1:
+    if (segment_count := count_segments(len(groups), row_count)) == 1:
         return [], 1
     # The verdict holds until most of the shard has changed.
     is_clustered, _ = memo.get_value(
         "clustered",
         tuple[bool, set[str]],
-        lambda: (_has_clustered_keys(groups, encoding, segment_count, memo), set(digests)),
-        lambda value: 2 * len(value[1].intersection(digests)) > len(digests),
+        lambda: (_has_clustered_keys(groups, encoding, segment_count, memo), set(digests.values())),
+        lambda value: 2 * len(value[1].intersection(digests.values())) > len(digests),
     )
     if is_clustered:
         return [], 1
-    rate = None if sum(row_counts) <= MAX_LABEL_SCAN_ROW_COUNT else encoding.positive_rate
     label_counts: list[tuple[int, int]] = []
-    for source, digest in zip(sources, digests, strict=True):
-        count_labels = partial(_count_labels, source, config, rate)
-        key = f"labels {config.label} {rate} {digest}"
-        label_counts += memo.get_value(key, list[tuple[int, int]], count_labels)
+    for source, sizes_by_index in zip(sources, source_groups, strict=True):
+        if row_count > MAX_LABEL_SCAN_ROW_COUNT and source.times == ALL_TIMES:
+            labels = footers[source.file].labels
+            for index, size in sizes_by_index.items():
+                positive_count = round(size * labels.get(index, encoding.positive_rate))
+                label_counts.append((size - positive_count, positive_count))
+        else:
+            count_labels = partial(_count_labels, source, sizes_by_index, config)
+            key = f"labels {label} {source.compute_digest()}"
+            label_counts += memo.get_value(key, list[tuple[int, int]], count_labels)
     counts_by_label = np.array(label_counts, np.int64).T
     shares = counts_by_label / np.maximum(counts_by_label.sum(axis=1, keepdims=True), 1)
     sizes = counts_by_label.sum(axis=0)
@@ -192,32 +210,21 @@ def _has_clustered_keys(
     return False
 
 
-def _count_stored_rows(source: Source) -> dict[int, int]:
-    """Map each row group that has rows to their number, at all times. A CSV file has index -1."""
-    if not is_parquet(source.file.path):
-        return {-1: 0}
-    row_counts = count_group_rows(source.file)
-    indexes = source.row_groups or range(len(row_counts))
-    return {index: row_counts[index] for index in indexes if row_counts[index]}
+def _read_footer(file: DataFile, label: str) -> _Footer:
+    if not is_parquet(file.path):
+        return _Footer(_NO_ROW_GROUPS, {})
+    with translate_read_errors(file.path), open_parquet(file.path) as parquet:
+        statistics = enumerate(read_statistics(file, parquet, label) or ())
+        bounds = {index: (item.min_raw, item.max_raw) for index, item in statistics if item}
+        row_counts = count_live_rows(file, parquet)
+    return _Footer(row_counts, {i: int(b[0]) for i, b in bounds.items() if b in ((0, 0), (1, 1))})
 
 
 def _count_labels(
-    source: Source, config: DataConfig, positive_rate: float | None
+    source: Source, groups: dict[int, int], config: DataConfig
 ) -> list[tuple[int, int]]:
-    """Return the negatives and the positives in each row group of `_count_stored_rows`.
-
-    Args:
-        positive_rate: If set, it is assumed wherever the footer does not show a single label.
-    """
-    file, label, groups = source.file, normalize_name(config.label), _count_stored_rows(source)
-    if positive_rate is not None and source.times == ALL_TIMES:
-        with translate_read_errors(file.path), open_parquet(file.path) as parquet:
-            statistics = read_statistics(file, parquet, label)
-            items = (statistics[index] if statistics else None for index in groups)
-            bounds = [(item.min_raw, item.max_raw) if item else None for item in items]
-        rates = [{(0, 0): 0, (1, 1): 1}.get(item or (0, 1), positive_rate) for item in bounds]
-        pairs = zip(groups.values(), rates, strict=True)
-        return [(count - round(count * rate), round(count * rate)) for count, rate in pairs]
+    """Return the negatives and the positives in each of `groups`, which are those of `source`."""
+    file, label = source.file, normalize_name(config.label)
     counts = np.zeros((len(groups), 2), np.int64)
     names = [label] if source.times == ALL_TIMES else config.list_row_columns()
     for chunk, slices in iterate_group_slices(file, names, list(groups), list(groups.values())):

@@ -1,8 +1,9 @@
 """The unit in which rows are read and cached: a file, or some of its row groups."""
 
+import itertools
 import math
 import os
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -12,8 +13,13 @@ from numpy.typing import NDArray
 
 from gradmesh.data.columns import Column, ColumnSelection
 from gradmesh.data.data_file import DataFile
-from gradmesh.data.files import read_chunks, translate_read_errors
-from gradmesh.data.parquet_files import count_stored_rows, open_parquet, split_deletion_mask
+from gradmesh.data.files import is_parquet, read_chunks, translate_read_errors
+from gradmesh.data.parquet_files import count_live_rows, open_parquet
+
+# The summary of that many rows takes minutes.
+MAX_SUMMARIZED_ROW_COUNT = 1 << 27
+MIN_SAMPLED_GROUP_COUNT = 64
+_SAMPLED_ROW_COUNT = 1 << 24
 
 
 class TimeRange(NamedTuple):
@@ -36,6 +42,11 @@ class Source(Struct, frozen=True, gc=False):
     row_groups: tuple[int, ...] | None = None
     times: TimeRange = ALL_TIMES
 
+    def select_groups(self, row_counts: Mapping[DataFile, list[int]]) -> dict[int, int]:
+        """Map each row group that has rows, at any time, to their number."""
+        counts = row_counts[self.file]
+        return {i: counts[i] for i in self.row_groups or range(len(counts)) if counts[i]}
+
     def compute_digest(self) -> str:
         """Identify the rows. An append does not change a listed version of a file."""
         file, path = self.file, self.file.path
@@ -51,9 +62,32 @@ class Source(Struct, frozen=True, gc=False):
 def count_group_rows(file: DataFile) -> list[int]:
     """Return the row count of each row group, without deleted rows."""
     with translate_read_errors(file.path), open_parquet(file.path) as parquet:
-        row_counts = count_stored_rows(parquet.metadata)
-        masks = split_deletion_mask(file, row_counts)
-    return [int(np.count_nonzero(~mask)) for mask in masks] or row_counts
+        return count_live_rows(file, parquet)
+
+
+def sample_sources(sources: list[Source]) -> tuple[list[Source], float]:
+    """Return the sources to summarize, and the shard's rows for each of their rows.
+
+    A sample of row groups is stratified, so it covers a sorted shard evenly.
+    """
+    files = dict.fromkeys(source.file for source in sources)
+    if not all(is_parquet(file.path) for file in files):
+        return sources, 1.0
+    row_counts = {file: count_group_rows(file) for file in files}
+    groups = [
+        (source, *item) for source in sources for item in source.select_groups(row_counts).items()
+    ]
+    if (row_count := sum(count for *_, count in groups)) <= MAX_SUMMARIZED_ROW_COUNT:
+        return sources, 1.0
+    size = max(MIN_SAMPLED_GROUP_COUNT, len(groups) * _SAMPLED_ROW_COUNT // row_count)
+    if size >= len(groups):
+        return sources, 1.0
+    starts = np.arange(size + 1) * len(groups) // size
+    sample = [groups[i] for i in np.random.default_rng(0).integers(starts[:-1], starts[1:])]
+    return [
+        Source(source.file, tuple(index for _, index, _ in items), source.times)
+        for source, items in itertools.groupby(sample, lambda group: group[0])
+    ], row_count / sum(count for *_, count in sample)
 
 
 def iterate_group_slices(

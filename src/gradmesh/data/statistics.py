@@ -1,5 +1,6 @@
 """Statistics that each site computes on its shard, and their merge into one encoding."""
 
+import logging
 import math
 import os
 import re
@@ -49,6 +50,7 @@ from gradmesh.data.row_identity import (
 from gradmesh.data.shard_fingerprint import ShardFingerprint, compute_shard_fingerprint
 from gradmesh.data.shard_id import ShardLocation, locate_shard
 from gradmesh.data.shards import list_data_files
+from gradmesh.data.sources import sample_sources
 from gradmesh.data.time_window import read_source_chunks, select_window_rows
 from gradmesh.data.values import parse_labels, parse_weights
 from gradmesh.errors import InputError
@@ -64,9 +66,16 @@ _MIN_RECURRING_ROW_COUNT = 5
 _MIN_SERIAL_DATE, _MIN_NAMED_SERIAL_DATE, _MAX_SERIAL_DATE = 30_000, 3000, 60_000
 _DATE_NAME = re.compile(r"(^|[^a-z])(date|dob)|date($|[^a-z])|birth")
 
+_logger = logging.getLogger(__name__)
+
 
 class ShardStatistics(msgspec.Struct, frozen=True, kw_only=True):
-    """Aggregates of one shard. Their size does not depend on `row_count`."""
+    """Aggregates of one shard. Their size does not depend on `row_count`.
+
+    Attributes:
+        sampled_row_count: If set, `columns` count only this many rows, and the other counts are
+            estimates from those.
+    """
 
     format_version: EncodingVersion = ENCODING_VERSION
     path: str
@@ -77,6 +86,16 @@ class ShardStatistics(msgspec.Struct, frozen=True, kw_only=True):
     location: ShardLocation = ShardLocation()
     sample: RowSample = RowSample()
     weight_sum: float = 0.0
+    sampled_row_count: int | None = None
+
+    @property
+    def profiled_row_count(self) -> int:
+        """The rows that `columns` count."""
+        return self.sampled_row_count or self.row_count
+
+    def compute_row_weight(self, config: DataConfig) -> float:
+        """Return the relative weight in the objective of one row that `columns` count."""
+        return (1 if config.weighting == "workers" else self.row_count) / self.profiled_row_count
 
 
 def compute_statistics(
@@ -110,7 +129,12 @@ def compute_statistics(
     window_rows = select_window_rows(list_data_files(path), config, Memo())
     if window_rows.problems:
         raise InputError(window_rows.problems[0])
-    for source in window_rows.sources:
+    sources, scale = sample_sources(window_rows.sources)
+    if scale > 1:
+        _logger.warning(
+            "%s: the shard is large, so only 1 in %.3g rows is checked now", path, scale
+        )
+    for source in sources:
         file = source.file
         for chunk in read_source_chunks(source, selection, config):
             labels = parse_labels(chunk.pop(normalize_name(config.label)))
@@ -155,9 +179,10 @@ def compute_statistics(
     kinds = {name: column.kind for name, column in columns.items() if column.kind != "empty"}
     return ShardStatistics(
         path=str(path),
-        row_count=row_count,
-        positive_count=positive_count,
-        weight_sum=weight_sum,
+        row_count=round(scale * row_count),
+        positive_count=round(scale * positive_count),
+        weight_sum=scale * weight_sum,
+        sampled_row_count=row_count if scale > 1 else None,
         columns=columns,
         sample=sample_rows(list(files_with_rows.values()), config, kinds),
         fingerprint=compute_shard_fingerprint(list(files_with_rows.values())),
@@ -283,13 +308,13 @@ def _get_common_version(shards: Sequence[ShardStatistics]) -> EncodingVersion:
 def _weigh_shards(
     statistics: Sequence[ShardStatistics], config: DataConfig
 ) -> tuple[list[ShardStatistics], list[float]]:
-    """Return the shards that have rows, and the relative weight of one row of each."""
+    """Return the shards that have rows, and the relative weight of one profiled row of each."""
     shards = [shard for shard in statistics if shard.row_count]
-    return shards, [1 / s.row_count if config.weighting == "workers" else 1 for s in shards]
+    return shards, [shard.compute_row_weight(config) for shard in shards]
 
 
 def _sum_weights(shards: Sequence[ShardStatistics], row_weights: Sequence[float]) -> float:
-    return sum(shard.row_count * weight for shard, weight in zip(shards, row_weights, strict=True))
+    return sum(s.profiled_row_count * weight for s, weight in zip(shards, row_weights, strict=True))
 
 
 def _compute_positive_rate(
@@ -303,14 +328,17 @@ def _compute_positive_rate(
             "training needs both classes, so check data.label"
         )
     pairs = zip(shards, row_weights, strict=True)
-    positive_weight = sum(shard.positive_count * weight for shard, weight in pairs)
+    positive_weight = sum(
+        s.positive_count * (s.profiled_row_count / s.row_count) * w for s, w in pairs
+    )
     return positive_weight / _sum_weights(shards, row_weights)
 
 
 def _compute_effective_row_count(
     shards: Sequence[ShardStatistics], row_weights: Sequence[float]
 ) -> float:
-    squared_weights = [weight**2 for weight in row_weights]
+    pairs = zip(shards, row_weights, strict=True)
+    squared_weights = [weight**2 * (s.profiled_row_count / s.row_count) for s, weight in pairs]
     return _sum_weights(shards, row_weights) ** 2 / _sum_weights(shards, squared_weights)
 
 
@@ -322,7 +350,7 @@ def _is_row_number(name: str, shards: Sequence[ShardStatistics]) -> bool:
     """
     owners = [shard for shard in shards if name in shard.columns]
     increment_count = sum(shard.columns[name].increment_count for shard in owners)
-    pair_count = sum(shard.row_count - 1 for shard in owners)
+    pair_count = sum(shard.profiled_row_count - 1 for shard in owners)
     if increment_count < max(_MIN_ROW_NUMBER_COUNT, 0.98 * pair_count):
         return False
     # Concatenated tables restart their index, and sorted rows restart a count for each entity.
@@ -351,7 +379,7 @@ def _is_row_identifier(
             not say what they are.
     """
     columns = [shard.columns[name] for shard in shards]
-    row_count = sum(shard.row_count for shard in shards)
+    row_count = sum(shard.profiled_row_count for shard in shards)
     max_digest_count = 1.05 * keys.estimate_digest_count(row_count)
     # Statistics of release 0.4.0 and earlier ones have no `key_count`.
     key_count = sum(item.key_count or keys.estimate_key_count(item.key_sketch) for item in columns)
@@ -375,8 +403,8 @@ def _is_row_identifier(
     ):
         return True
     # Small shards can draw keys from a large common set without a repetition.
-    largest = max(shards, key=lambda shard: shard.row_count)
-    if largest.row_count < max(_MIN_ROW_IDENTIFIER_COUNT, 0.75 * job_key_count):
+    largest = max(shards, key=lambda shard: shard.profiled_row_count)
+    if largest.profiled_row_count < max(_MIN_ROW_IDENTIFIER_COUNT, 0.75 * job_key_count):
         return False
     if is_row_name(name) or is_recurring_name(name):
         return is_row_name(name)

@@ -149,9 +149,10 @@ def get_latest_source(shard: CountedSource) -> CountedSource:
 
 
 def iterate_first_rows(source: CountedSource, max_row_count: int) -> Iterator[Batch]:
-    """Yield up to `max_row_count` rows of the first epoch, in at least one batch."""
+    """Yield up to `max_row_count` distinct shuffled rows, in at least one batch."""
     remaining_count = min(source.row_count, max_row_count)
-    for step_index in itertools.count():
+    start = source.find_sample_step(remaining_count) if isinstance(source, ShardSampler) else 0
+    for step_index in itertools.count(start):
         batch = source.read_batch(step_index)
         if len(batch.labels) >= remaining_count:
             yield slice_batch(batch, slice(remaining_count))

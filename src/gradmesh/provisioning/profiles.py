@@ -142,7 +142,7 @@ def _summarize_features(manifest: Manifest, shard: ShardStatistics) -> _Features
     encoding, inputs = manifest.encoding, list[tuple[float, float]]()
     for feature in encoding.numeric_features + encoding.timestamp_features:
         column = shard.columns[feature.name]
-        null_fraction = column.null_count / shard.row_count
+        null_fraction = column.null_count / shard.profiled_row_count
         if isinstance(feature, NumericFeature):
             inputs.append(_summarize_column(column, feature, encoding.clip_limit or math.inf))
         else:
