@@ -2,7 +2,7 @@
 
 import math
 from contextlib import closing
-from datetime import UTC, datetime
+from datetime import UTC, datetime, timedelta
 from functools import partial
 
 import numpy as np
@@ -21,6 +21,12 @@ from gradmesh.data.statistics import compute_statistics, merge_statistics
 from gradmesh.data.validation import ShardSplit
 from gradmesh.data.validation_record import ValidationStore
 from gradmesh.errors import InputError
+from gradmesh.protocol import GradientTask
+from gradmesh.training.config import ModelConfig, TrainingConfig
+from gradmesh.training.factory import create_trainer
+from gradmesh.training.learner import create_learner
+from gradmesh.worker.shard_learner import ShardLearner
+from tests.workspace import TRAIN
 
 pytestmark = pytest.mark.usefixtures("scale_down_segments")
 
@@ -212,7 +218,9 @@ def test_missing_label_before_the_window_is_harmless(write_file):
 
 @pytest.mark.parametrize("suffix", ["csv", "parquet"])
 @pytest.mark.parametrize(
-    ("time", "cause"), [(datetime(9999, 12, 31), "over a year in the future"), (None, "no value")]
+    ("time", "cause"),
+    [(datetime.now() + timedelta(days=3), "over a day in the future"), (None, "no value")],
+    ids=["future", "null"],
 )
 def test_file_with_an_impossible_time_does_not_move_the_window(
     open_shard, write_file, suffix, time, cause
@@ -225,6 +233,54 @@ def test_file_with_an_impossible_time_does_not_move_the_window(
     assert "data row 2" in shard.rejected_files[0] and cause in shard.rejected_files[0]
     with pytest.raises(InputError, match=cause):
         compute_statistics(write_file(f"other.{suffix}", columns), CONFIG)
+
+
+def test_stray_time_that_empties_the_window_is_named(open_shard, write_file):
+    write_file("shard/0.parquet", create_columns(range(3000)))
+    shard = open_shard(config := replace(CONFIG, label_delay=None))
+    path = write_file("shard/1.csv", create_columns([3000, 40_000]))
+    assert follow_changes(shard) == [40_000]
+    assert "1.csv: the shard's newest row is in this file" in shard.rejected_files[0]
+    with pytest.raises(InputError, match="leaves only 1 of 3,002 rows"):
+        compute_statistics(path.parent, config)
+
+
+def test_rows_that_leave_the_window_cannot_be_repeated(open_shard, write_file):
+    write_file("shard/0.parquet", create_columns(range(3000)))
+
+    def has_expired_rows(step, **overrides):
+        task = GradientTask(step, 2, step, overrides={f"data.{k}": v for k, v in overrides.items()})
+        return learner.compute_gradient(task).has_expired_rows
+
+    def start_learner():
+        shard, trainer = open_shard(), create_trainer(ModelConfig(), ENCODING)
+        return shard, ShardLearner(
+            create_learner(trainer, shard, 1, TrainingConfig()), shard, CONFIG
+        )
+
+    shard, learner = start_learner()
+    assert not has_expired_rows(0) and not has_expired_rows(2)
+    write_day(write_file, 30)
+    shard.scan_directory()
+    shard.scan_directory()
+    assert has_expired_rows(4)
+    shard, learner = start_learner()
+    assert has_expired_rows(4) and not has_expired_rows(6, window="40d")
+    assert [has_expired_rows(step, window="20d") for step in (8, 8, 10)] == [True, True, False]
+
+
+def test_run_resumes_after_its_files_were_labelled_and_deleted(workspace, write_file):
+    for day in range(6):
+        write_day(write_file, day, has_labels=day < 5)
+    workspace.write_file(
+        "job.toml",
+        '[data]\nshards = "shard"\ntime_column = "time"\nlabel_delay = "1d"\n'
+        "[training]\nrounds = 50",
+    )
+    workspace.run(*TRAIN)
+    write_day(write_file, 5)
+    (workspace.path / "shard/0.csv").unlink()
+    workspace.run(*TRAIN)
 
 
 def test_changed_window_applies_to_training_and_validation_rows(open_shard, write_file, tmp_path):
@@ -266,7 +322,7 @@ def test_time_column_is_a_feature_unless_it_is_ignored(write_file, ignore, featu
     [
         ({}, replace(CONFIG, label_delay="7d"), "older than data.label_delay"),
         ({}, replace(CONFIG, label_delay=None), "data row 3101: the label is missing"),
-        ({}, replace(CONFIG, window=None, label_delay="50d"), "no row is older than"),
+        ({}, replace(CONFIG, window=None, label_delay="50d"), "leaves only 0 of 4,500 rows"),
         ({}, replace(CONFIG, time_column="day"), "no column named 'day'"),
         ({"time": np.arange(4500) + 1_700_000_000}, CONFIG, "not an ISO 8601 timestamp"),
         ({"row": ["1"] * 2000 + ["x"] * 2500}, replace(CONFIG, numeric=("row",)), "data row 2001"),

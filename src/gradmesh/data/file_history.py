@@ -117,6 +117,11 @@ class FileHistory:
                 return True
         return False
 
+    def has_changed(self, steps: range) -> bool:
+        """Return whether one of `steps` has other files than the step before."""
+        changes = takewhile(lambda c: c.step_index >= max(steps.start, 1), reversed(self._changes))
+        return any(c.step_index in steps and bool(c.added or c.removed) for c in changes)
+
     def find_unchanged_steps(self, step_index: int) -> range:
         """Return the steps around `step_index` that have the same files."""
         starts = [change.step_index for change in self._changes]

@@ -123,6 +123,9 @@ class GrowingShard:
         self._config = config
 
     def has_removed_files(self, steps: range) -> bool:
+        """With a window, any change can move it past rows, which counts as their removal."""
+        if self._config and self._config.window is not None:
+            return self._history.has_changed(steps)
         return self._history.has_removed_files(steps)
 
     def read_batch(self, step_index: int) -> Batch:

@@ -96,7 +96,7 @@ class ShardSampler:
         mean_weight: The divisor of the weights. The default is their mean in the shard.
 
     Attributes:
-        window_rows: The selected rows. It is another object after each change of the window.
+        window_rows: The selected rows, and the problems of their selection.
     """
 
     def __init__(
@@ -199,13 +199,14 @@ class ShardSampler:
             cache = rows.cache if isinstance(rows, CachedRows) else None
             arrays = previous._arrays if previous else arrays
             all_rows, arrays = self._load_rows(readers, "", arrays, cache)
-        self._config, self.window_rows = config, window_rows
+        self._config = config
         self._memo: Memo = memo
         self._all_rows: Rows | CachedRows | None = all_rows
         # The views of `_all_rows` for each part, if it is in memory.
         self._arrays: dict[str, Rows] = arrays
         self._row_groups, self._segment_count = row_groups, segment_count
         self.row_count = sum(g.row_count for g in row_groups) if all_rows is None else len(all_rows)
+        self.window_rows = window_rows.add_row_count(self.row_count)
         is_in_memory = isinstance(all_rows, np.ndarray)
         self._segments = Prefetcher(self._load_segment, is_enabled=segment_count > 1)
         self._windows = Prefetcher(self._load_window, is_enabled=not is_in_memory)

@@ -132,7 +132,7 @@ def compute_statistics(
     sources, scale = sample_sources(window_rows.sources)
     if scale > 1:
         _logger.warning(
-            "%s: the shard is large, so only 1 in %.3g rows is checked now", path, scale
+            "%s: the shard is large, so only 1 in %.0f rows is checked now", path, scale
         )
     for source in sources:
         file = source.file
@@ -163,11 +163,8 @@ def compute_statistics(
             files_with_rows[file.name] = file
             row_count += len(labels)
             positive_count += int(labels.sum())
-    if window_rows.newest_time is not None and not row_count:
-        raise InputError(
-            f'{path}: no row is older than data.label_delay = "{config.label_delay}" and within '
-            "data.window, measured from the shard's newest row; add older rows, or change the keys"
-        )
+    if problems := window_rows.add_row_count(round(scale * row_count)).problems:
+        raise InputError(problems[0])
     if config.weight_column and row_count and not weight_sum:
         raise InputError(
             f"{path}: column {config.weight_column!r} is 0 in every row; correct data.weight_column"

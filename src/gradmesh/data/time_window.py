@@ -39,6 +39,7 @@ from gradmesh.data.sources import (
 # A Parquet file is divided into sources, so that an end of the window covers only a part of it.
 MIN_SOURCE_ROW_COUNT = 1 << 20
 _MAX_SOURCES_PER_FILE = 16
+_MIN_WINDOW_ROW_COUNT, _MIN_WINDOW_FRACTION = 500, 0.01
 _TICKS_PER_SECOND = {"milliseconds": 10**3, "microseconds": 10**6, "nanoseconds": 10**9}
 
 
@@ -58,6 +59,19 @@ class WindowRows(NamedTuple):
     times: TimeRange = ALL_TIMES
     newest_time: float | None = None
     problems: tuple[str, ...] = ()
+    newest_file: DataFile | None = None
+    shard_row_count: int = 0
+
+    def add_row_count(self, row_count: int) -> "WindowRows":
+        """Report a window that a stray time or a gap has left almost empty."""
+        if row_count >= min(_MIN_WINDOW_ROW_COUNT, _MIN_WINDOW_FRACTION * self.shard_row_count):
+            return self
+        problem = (
+            f"{self.newest_file}: the shard's newest row is in this file, and leaves only "
+            f"{row_count} of {self.shard_row_count:,} rows within data.window and "
+            "data.label_delay; correct its time, add the missing files, or change those keys"
+        )
+        return self._replace(problems=(*self.problems, problem))
 
 
 def select_window_rows(files: Sequence[DataFile], config: DataConfig, memo: Memo) -> WindowRows:
@@ -76,8 +90,8 @@ def select_window_rows(files: Sequence[DataFile], config: DataConfig, memo: Memo
         )
         for file in files
     ]
-    newest_time = max((s.max_time for spans in file_spans for s in spans), default=-math.inf)
-    if newest_time == -math.inf:
+    max_times = [max((s.max_time for s in spans), default=-math.inf) for spans in file_spans]
+    if (newest_time := max(max_times, default=-math.inf)) == -math.inf:
         return WindowRows([])
     window = TimeRange(
         float(np.floor(newest_time - config.window_seconds)) + 1,
@@ -98,7 +112,9 @@ def select_window_rows(files: Sequence[DataFile], config: DataConfig, memo: Memo
                 f'"{config.label_delay}" has no label, so the later rows of the file are not '
                 "trained on; write the file again with its labels, or raise data.label_delay"
             )
-    return WindowRows(sources, window, newest_time, tuple(problems))
+    newest_file = files[max_times.index(newest_time)]
+    row_count = sum(span.row_count for spans in file_spans for span in spans)
+    return WindowRows(sources, window, newest_time, tuple(problems), newest_file, row_count)
 
 
 def read_source_chunks(

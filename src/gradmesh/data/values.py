@@ -34,7 +34,8 @@ _NUMERIC_NULL_TOKENS = (*NULL_TOKENS, "na", "nat", "none", "-", "?")
 
 _MAX_MAGNITUDE = float(np.finfo(np.float32).max)
 _PREFIX_LENGTH = 32
-_MAX_FUTURE_SECONDS = 365 * 86_400
+# This covers local times without a zone, and the skew of clocks.
+_MAX_FUTURE_SECONDS = 86_400
 
 
 def is_number_type(data_type: pa.DataType) -> bool:
@@ -118,7 +119,7 @@ def parse_weights(column: Column) -> NDArray[np.float32]:
 
 
 def compute_max_row_time() -> float:
-    """A later time, such as 9999-12-31, would move every other row out of the window."""
+    """A later time, as from a typing error, would move every other row out of the window."""
     return time.time() + _MAX_FUTURE_SECONDS
 
 
@@ -127,7 +128,7 @@ def parse_row_times(column: Column) -> NDArray[np.float64]:
     times = parse_timestamps(column)
     problem = "data.time_column has no value; remove the row, or give it a time"
     _reject_rows(column, np.isnan(times), problem)
-    problem = "the time is over a year in the future; correct it, or this machine's clock"
+    problem = "the time is over a day in the future; correct it, or this machine's clock"
     _reject_rows(column, times > compute_max_row_time(), problem)
     return times
 

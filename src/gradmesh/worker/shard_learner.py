@@ -23,7 +23,9 @@ class ShardLearner(LearnerWrapper):
     ) -> None:
         super().__init__(learner)
         self._shard = shard
-        self._config = config
+        self._job_config = self._config = config
+        # The cursor at which the window last shrank. Its gradient can be requested again.
+        self._shrink_index: int | None = None
 
     @property
     def rejected_files(self) -> tuple[str, ...]:
@@ -34,15 +36,24 @@ class ShardLearner(LearnerWrapper):
 
     def compute_gradient(self, task: GradientTask) -> Gradient:
         shard = self._shard
-        if self._config.time_column:
-            shard.update_config(override_table(self._config, "data", task.overrides))
+        if self._job_config.time_column:
+            config = override_table(self._job_config, "data", task.overrides)
+            if (
+                config.window_seconds < self._config.window_seconds
+                or config.label_delay_seconds > self._config.label_delay_seconds
+            ):
+                self._shrink_index = task.step_index
+            self._config = config
+            shard.update_config(config)
         gradient = self._learner.compute_gradient(task)
         steps = range(task.step_index, gradient.next_step_index)
-        has_removed_files = isinstance(shard, GrowingShard) and shard.has_removed_files(steps)
+        has_lost_rows = self._shrink_index == task.step_index or (
+            isinstance(shard, GrowingShard) and shard.has_removed_files(steps)
+        )
         return dataclasses.replace(
             gradient,
             rejected_file_count=len(self.rejected_files),
-            has_expired_rows=gradient.values is not None and has_removed_files,
+            has_expired_rows=gradient.values is not None and has_lost_rows,
         )
 
     def create_report(self, index: int, round_number: int) -> WorkerReport | None:
