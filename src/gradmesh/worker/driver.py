@@ -53,6 +53,8 @@ class WorkerDriver(EndpointDriver):
         for name in get_args(QueueName):
             may_inline = name == "vectors" and not has_large_vectors
             self._create_executor(name, _MAX_INLINE_SECONDS if may_inline else -1.0)
+        for name in ("learner", "files") if has_large_vectors else ():
+            self._executors[name].lower_priority()
         self._queues: dict[QueueName, deque[Compute[Any]]] = {
             name: deque() for name in get_args(QueueName)
         }

@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+import os
 import time
 from collections.abc import Callable
 from concurrent.futures import Future
@@ -16,6 +17,7 @@ ResultType = TypeVar("ResultType")
 
 _DURATION_SMOOTHING = 0.8
 _MAX_SLOWDOWN = 25.0
+_BACKGROUND_NICENESS = 7
 
 
 class AdaptiveExecutor:
@@ -53,6 +55,11 @@ class AdaptiveExecutor:
             future.add_done_callback(partial(self._deliver_result, handle_result))
         else:
             self._loop.call_soon(self._run_inline, function, handle_result)
+
+    def lower_priority(self) -> None:
+        """Let this worker's other threads, for which its neighbors wait, have a processor first."""
+        # On Linux this affects only the calling thread, and the threads that it starts.
+        self._thread.submit(partial(os.nice, _BACKGROUND_NICENESS))
 
     def close(self, *, may_abandon: bool = False) -> None:
         """Wait for the call in progress, only briefly if `may_abandon`. Skip an inline one."""

@@ -98,7 +98,11 @@ class Aggregator:
             deadline = self._summed_at + network.link_timeout_seconds
             deadline = min(scale_time(inbox, self._summed_at), deadline)
         missing_count = (expected_mask & self._proven_mask & ~inbox.answered_mask).bit_count()
-        if context.has_large_vectors and missing_count > context.roster.attacker_count:
+        accepts_late = context.plan.min_model_number < context.plan.fresh_model_number
+        if (
+            context.has_large_vectors
+            and missing_count > context.roster.attacker_count * accepts_late
+        ):
             # The leader would wait for those workers, so a partial sum would only take bandwidth.
             return max(deadline, inbox.started_at + network.liveness_timeout_seconds)
         return deadline
