@@ -17,6 +17,8 @@ from gradmesh.protocol.wire.pushes import CLIP_DENOMINATOR, Push
 from gradmesh.protocol.wire.vectors import Rows, Vector, create_rows
 
 INVERSE_DENOMINATOR = pow(CLIP_DENOMINATOR, -1, MASK_64 + 1)
+# Up to this, a pass over the table is faster than sorting its rows in use.
+_BITMAP_ROWS_PER_INDEX = 8
 
 
 def add_vectors(
@@ -45,13 +47,17 @@ def add_vectors(
 
 def _merge_rows(tables: Sequence[Rows]) -> Rows:
     """Return the union of the rows, without values."""
+    row_count, width = tables[0].row_count, tables[0].width
+    if row_count <= _BITMAP_ROWS_PER_INDEX * sum(len(rows.indexes) for rows in tables):
+        is_used = np.zeros(row_count, bool)
+        for rows in tables:
+            is_used[rows.indexes] = True
+        return create_rows(row_count, width, np.flatnonzero(is_used), b"")
     indexes = np.concatenate([rows.indexes for rows in tables], dtype=np.uint32, casting="unsafe")
     indexes.sort()
     is_first = np.ones(len(indexes), bool)
     np.not_equal(indexes[1:], indexes[:-1], out=is_first[1:])
-    return create_rows(
-        tables[0].row_count, tables[0].width, indexes[is_first].astype(np.int64), b""
-    )
+    return create_rows(row_count, width, indexes[is_first].astype(np.int64), b"")
 
 
 def _sum_parts(
