@@ -28,7 +28,7 @@ The first seven rows are 24 rounds of 12 batches, of which the given part is eva
 The correction, as in SARAH, is unbiased for every tensor, and so would also serve a dense model. It evaluates the fresh rows twice, and gains nothing here over dropping the stale dense gradient.
 Dropping it also saves a third of a stale row's products.
 
-For overlap I tried a gradient one step ahead, for all tensors or the table alone, momentum on the table, 0 and 2 Nesterov terms, a longer warm-up, and other rates for each layer. None gained more than 0.0004.
+For overlap I tried a gradient one step ahead, for all tensors or the table alone, momentum on the table, 0 and 2 Nesterov terms, a longer warm-up, and other rates for each layer. The best, the table one step ahead, gained 0.0006.
 
 ## At full size
 

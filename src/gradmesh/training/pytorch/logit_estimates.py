@@ -9,12 +9,10 @@ from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack, contextmanager
 from typing import Any, NamedTuple, cast
 
-import numpy as np
 import torch
-from numpy.typing import NDArray
 from torch import Tensor, nn
 
-from gradmesh.data.batch import Batch
+from gradmesh.data.batch import Batch, slice_batch
 from gradmesh.training.pytorch.flat_module import find_embeddings
 from gradmesh.training.pytorch.output_check import suspend_compiler
 
@@ -95,12 +93,8 @@ class LogitEstimator:
             return cast(Tensor, interruption.args[0])
 
 
-def index_batch(rows: Batch, selection: slice | NDArray[np.intp]) -> Batch:
-    return Batch(rows.numeric[selection], rows.categorical[selection], rows.labels[selection])
-
-
 def _split_rows(rows: Batch, start: int, stop: int, size: int) -> list[Batch]:
-    return [index_batch(rows, slice(i, min(i + size, stop))) for i in range(start, stop, size)]
+    return [slice_batch(rows, slice(i, min(i + size, stop))) for i in range(start, stop, size)]
 
 
 @contextmanager

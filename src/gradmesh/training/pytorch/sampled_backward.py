@@ -8,8 +8,8 @@ from numpy.typing import NDArray
 from torch import Tensor, nn
 from torch.nn.functional import binary_cross_entropy_with_logits
 
-from gradmesh.data.batch import Batch, concatenate_batches
-from gradmesh.training.pytorch.logit_estimates import LogitEstimator, index_batch
+from gradmesh.data.batch import Batch, concatenate_batches, slice_batch
+from gradmesh.training.pytorch.logit_estimates import LogitEstimator
 from gradmesh.training.row_sampling import compute_keep_probabilities, draw_rows, has_rare_label
 
 # A smaller module takes little longer for a minibatch than for the selection of its rows.
@@ -73,7 +73,7 @@ class SampledBackward:
         correction, used_count = torch.zeros((), device=logits.device), 0
         for part, count in _pool_rows(indexes, iterate_batches(batches), sizes.max()):
             if len(part):
-                sampled = self._compute_logits(index_batch(rows, part)).float()
+                sampled = self._compute_logits(slice_batch(rows, part)).float()
                 kept = torch.tensor(part, device=logits.device)
                 is_equal = sampled.isclose(logits[kept], _LOGIT_TOLERANCE, _LOGIT_TOLERANCE)
                 if not (is_equal | (variances[kept] != 0)).all():
