@@ -9,6 +9,7 @@ import typer
 from gradmesh.verification.fuzz.__main__ import check_seeds
 from gradmesh.verification.fuzz.cases import create_case, create_control_case
 from gradmesh.verification.fuzz.checks import check_seed, check_trial
+from gradmesh.verification.fuzz.steering_cases import create_steering_case
 from gradmesh.verification.fuzz.trial import Trial
 from gradmesh.verification.fuzz.weights import find_result
 from tests.protocol.cluster import assert_equal_weights, create_simulator, run_simulator
@@ -91,3 +92,9 @@ def test_a_seed_that_exceeds_the_event_limit_fails(monkeypatch):
 def test_skipped_seeds_do_not_count_as_passed():
     with pytest.raises(typer.BadParameter, match="none of these seeds"):
         check_seeds(1, 3, min_workers=100)
+
+
+@pytest.mark.parametrize("seed", range(4_700_000, 4_700_006))
+def test_seed_with_changed_settings_passes(seed):
+    report = check_seed(seed, create_steering_case)
+    assert report.passed and report.counts["replayed workers"], str(report)

@@ -10,6 +10,7 @@ import typer
 from gradmesh.verification.fuzz.cases import create_case
 from gradmesh.verification.fuzz.checks import check_seed, check_trial
 from gradmesh.verification.fuzz.recovery_cases import create_recovery_case
+from gradmesh.verification.fuzz.steering_cases import create_steering_case
 from gradmesh.verification.fuzz.trace import describe_trial
 from gradmesh.verification.fuzz.trial import Trial
 
@@ -20,11 +21,13 @@ def check_seeds(
     processes: Annotated[int | None, typer.Option(min=1, help="Default: one per core.")] = None,
     min_workers: Annotated[int, typer.Option(help="Skip the seeds of smaller jobs.")] = 1,
     recovery: Annotated[bool, typer.Option(help="Stress restarts and amendments.")] = False,
+    steering: Annotated[bool, typer.Option(help="Add `set` and `finish`.")] = False,
     trace: Annotated[bool, typer.Option(help="Print the first seed's job and events.")] = False,
 ) -> None:
     """Simulate the weight test under random faults. Exit with 1 if a seed fails."""
     logging.disable(logging.WARNING)
     create = create_recovery_case if recovery else create_case
+    create = create_steering_case if steering else create
     if trace:
         check_trial(trial := Trial(create(first_seed)))
         typer.echo("\n".join(describe_trial(trial)))

@@ -56,13 +56,19 @@ class FuzzCase:
     has_small_limits: bool = False
 
     @property
+    def is_steered(self) -> bool:
+        return any(item.action in ("set", "finish") for _, item in self.scenario.amendments)
+
+    @property
     def weight_count(self) -> int:
         """The number of values of the model that precede its tables."""
         tensors = self.scenario.settings.tensors
         return tensors[0].row_count if tensors else len(self.scenario.initial_model)
 
 
-def create_case(seed: int, amendment_counts: tuple[int, ...] = (0,) * 8 + (1, 3)) -> FuzzCase:
+def create_case(
+    seed: int, amendment_counts: tuple[int, ...] = (0,) * 8 + (1, 3), *, is_continuous: bool = False
+) -> FuzzCase:
     rng = random.Random(seed)
     sites, members, empty_workers = sample_topology(rng)
     settings = _sample_settings(rng, seed)
@@ -71,6 +77,8 @@ def create_case(seed: int, amendment_counts: tuple[int, ...] = (0,) * 8 + (1, 3)
     )
     planned = [_sample_planned_fault(rng, members) for _ in range(rng.choice((0, 0, 1, 2, 5)))]
     training = _sample_training(seed, settings.rounds) if seed >= FIRST_VARIED_SEED else None
+    if training and is_continuous and not settings.validation_rounds:
+        training = replace(training, mode="continuous", decay_rounds=settings.rounds // 2)
     added_count = sum(amendment.action == "add" for _, amendment in amendments)
     bandwidth = None
     if seed >= FIRST_LARGE_MODEL_SEED:

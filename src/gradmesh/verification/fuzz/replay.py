@@ -5,12 +5,23 @@ The history checker's decoders read the log. Of the product, only the optimizer 
 
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from itertools import pairwise
 
 from gradmesh.arrays import Buffer, FloatVector
 from gradmesh.chunks import Payload
-from gradmesh.protocol import Learner, LearnerState, Step, TableRows, decode_checkpoint
+from gradmesh.protocol import (
+    ROUNDS_KEY,
+    TERMS_PER_VERSION,
+    Amendment,
+    Learner,
+    LearnerState,
+    Overrides,
+    ProtocolSettings,
+    Step,
+    TableRows,
+    decode_checkpoint,
+)
 from gradmesh.simulation.simulator import Simulator
 from gradmesh.verification.history import HistoryReport
 from gradmesh.verification.history.events import Event
@@ -28,20 +39,35 @@ class LogArchive:
         default_factory=lambda: defaultdict(set)
     )
 
-    def replay_log(self, last_id: EntryId, learner: Learner) -> Iterator[tuple[EntryId, bytes]]:
+    def replay_log(
+        self,
+        last_id: EntryId,
+        learner: Learner,
+        settings: ProtocolSettings,
+        amendments: list[Amendment],
+    ) -> Iterator[tuple[EntryId, bytes]]:
         """Yield the state after each ancestor of `last_id`, whose child states what it did."""
         lineage = [self.entries[last_id]]
         while entry := self.entries.get(lineage[-1][0].parent):
             lineage.append(entry)
         states, model = [learner.save_state()], learner.get_parameters()
         yield lineage[-1][0].parent, _encode_state(states[0])
+        overrides, max_positions = Overrides(), [0]
         for (header, vector), (child, _) in pairwise(reversed(lineage)):
+            first, last = (term // TERMS_PER_VERSION for term in (header.parent[0], header.term))
+            for amendment in amendments[first:last]:
+                overrides = _apply_amendment(overrides, amendment, max_positions[-1], settings)
+            max_position = max_positions[
+                -1 if child.plan.restored_index is None else child.plan.restored_index
+            ]
+            max_positions.append(max(max_position, child.plan.position))
             if child.plan.restored_index is not None:
                 learner.load_state(states[child.plan.restored_index])
             elif child.plan.round > header.plan.round:
                 assert vector and header.round_sum
                 weight, position = header.round_sum.weight, child.plan.position - 1
-                learner.apply_step(_decode_step(vector, weight, position, model))
+                step = _decode_step(vector, weight, position, model)
+                learner.apply_step(replace(step, overrides=overrides))
             states.append(learner.save_state())
             yield child.parent, _encode_state(states[-1])
 
@@ -74,7 +100,9 @@ def check_replicas(
         if stored is None or worker.final_model is None:
             continue
         if (head := stored.head.entry) not in replays:
-            replays[head] = dict(archive.replay_log(head, simulator.scenario.create_learner(index)))
+            scenario, amendments = simulator.scenario, simulator.membership.amendments
+            learner = scenario.create_learner(index)
+            replays[head] = dict(archive.replay_log(head, learner, scenario.settings, amendments))
         *_, expected = replays[head].values()
         report.counts["replayed workers"] += 1
         # A worker whose learner hangs finishes without it, and leaves it in an earlier state.
@@ -89,6 +117,16 @@ def check_replicas(
                 f"workers {indexes} saved other bits at entry {entry_id[1]} than the log gives"
             )
             report.add_finding("replay", message)
+
+
+def _apply_amendment(
+    previous: Overrides, amendment: Amendment, position: int, settings: ProtocolSettings
+) -> Overrides:
+    overrides = previous | amendment.overrides
+    if amendment.action == "finish" or int(amendment.overrides.get(ROUNDS_KEY, 10**9)) <= position:
+        end = position + int(overrides.get("training.decay_rounds", settings.decay_rounds))
+        overrides[ROUNDS_KEY] = min(end, int(previous.get(ROUNDS_KEY, settings.rounds)))
+    return overrides
 
 
 def _decode_step(vector: Vector, weight: float, position: int, model: FloatVector) -> Step:

@@ -46,7 +46,11 @@ class _Result(NamedTuple):
 
 def check_result(trial: Trial, report: HistoryReport) -> None:
     if result := find_result(trial):
-        _check_shares(result, report)
+        if not trial.case.scenario.settings.is_continuous:
+            _check_shares(result, report)
+        if trial.case.is_steered:
+            # The other checks need a control job with the same schedule.
+            return
         is_at_bound = _check_repairs(trial, result, report)
         _check_weights(trial, result, is_at_bound or _has_churn(result), report)
         _check_named_workers(trial, result, is_at_bound, report)
