@@ -62,6 +62,10 @@ class Cluster:
         if site not in (names := list(self.membership.sites)):
             raise InputError(f"--site must name a site of the job; {suggest_name(site, names)}")
 
+    def count_liars(self, answer_count: int) -> int:
+        """Return how many of the answers may be false. Most of them count as true."""
+        return min(count_attackers(len(self.membership.members)), (answer_count - 1) // 2)
+
     def has_lost_defense(self, member_count: int) -> bool:
         """Return whether the job had enough members for the defense, and `member_count` is not."""
         versions = map(self.membership.copy_version, range(self.membership.version + 1))

@@ -1,7 +1,7 @@
 """Fetches the newest certified checkpoint of a running job, without any work for its learners."""
 
 import time
-from collections import defaultdict, deque
+from collections import Counter, defaultdict
 from collections.abc import Sequence
 from contextlib import suppress
 
@@ -15,24 +15,27 @@ from gradmesh.protocol import (
     StripeRequest,
     WorkerStatus,
     compute_digest,
-    count_attackers,
     decode_checkpoint,
 )
 from gradmesh.transport.errors import LinkError
 
 _ATTEMPT_COUNT = 5
 _POLL_SECONDS = 0.2
+# A tenth of a site's link. Sending at full speed slowed a job by 13%: journal/continuous-jobs.md.
+_MAX_BYTES_PER_SECOND = 12.5e6
 
 
 def download_checkpoint(cluster: Cluster) -> tuple[Checkpoint, WorkerStatus]:
     """Also return the job's present status. A job that trains is awaited until it has one."""
-    for attempt in range(_ATTEMPT_COUNT):
+    failure_counts: Counter[int] = Counter()
+    for _ in range(_ATTEMPT_COUNT):
         checkpoint, indexes, view = _wait_for_checkpoint(cluster)
-        # The first attempt spreads the load. A later one also works if one worker sends wrong data.
-        indexes = [indexes[attempt % len(indexes)]] if attempt else indexes
-        data = _download_stripes(cluster, checkpoint, indexes)
+        data = _download_stripes(
+            cluster, checkpoint, index := min(indexes, key=failure_counts.__getitem__)
+        )
         if compute_digest(data) == checkpoint.digest:
             return decode_checkpoint(data), view
+        failure_counts[index] += 1
     raise GradmeshError(
         f"no worker has sent an intact copy of the checkpoint of round {checkpoint.round}; check "
         "the links with `gradmesh check KITS`, or export from a worker's state directory"
@@ -66,20 +69,23 @@ def _list_holders(cluster: Cluster, statuses: Sequence[WorkerStatus]) -> dict[by
     for status in statuses:
         for digest in {checkpoint.digest for checkpoint in status.checkpoints}:
             holders[digest].append(status.index)
-    liar_count = min(count_attackers(len(cluster.membership.members)), (len(statuses) - 1) // 2)
+    liar_count = cluster.count_liars(len(statuses))
     return {digest: indexes for digest, indexes in holders.items() if len(indexes) > liar_count}
 
 
-def _download_stripes(
-    cluster: Cluster, checkpoint: CheckpointStatus, indexes: Sequence[int]
-) -> memoryview:
-    """The workers take turns until they fail. One stripe at a time leaves their links free."""
-    data, addresses = bytearray(), cluster.get_addresses()
-    sources = deque(index for index in indexes if index in addresses)
-    while sources and len(data) < checkpoint.size:
-        index, request = sources.popleft(), StripeRequest(checkpoint.digest, len(data))
-        with suppress(LinkError):
-            if stripe := fetch_stripe(cluster.kit, index, addresses[index], request):
-                data += stripe
-                sources.append(index)
+def _download_stripes(cluster: Cluster, checkpoint: CheckpointStatus, index: int) -> memoryview:
+    """Return less than the checkpoint if worker `index` fails."""
+    data, address = bytearray(), cluster.get_addresses()[index]
+    # A worker deletes no checkpoint within a liveness timeout of a request for it.
+    max_pause_seconds, next_request_at = cluster.job.network.link_timeout_seconds, 0.0
+    with suppress(LinkError):
+        while len(data) < checkpoint.size:
+            time.sleep(max(0.0, next_request_at - time.monotonic()))
+            started_at, request = time.monotonic(), StripeRequest(checkpoint.digest, len(data))
+            if not (stripe := fetch_stripe(cluster.kit, index, address, request)):
+                break
+            data += stripe
+            next_request_at = started_at + min(
+                len(stripe) / _MAX_BYTES_PER_SECOND, max_pause_seconds
+            )
     return memoryview(data)

@@ -26,7 +26,6 @@ from gradmesh.protocol import (
     WeightSummary,
     WorkerStateName,
     WorkerStatus,
-    count_attackers,
     list_member_statuses,
     summarize_weights,
 )
@@ -151,8 +150,7 @@ def select_corroborated(
     cluster: Cluster,
 ) -> WorkerStatus:
     """Return the status with the highest `rank` that attackers alone cannot have reported."""
-    skipped_count = min(count_attackers(len(cluster.membership.members)), (len(statuses) - 1) // 2)
-    return sorted(statuses, key=rank, reverse=True)[skipped_count]
+    return sorted(statuses, key=rank, reverse=True)[cluster.count_liars(len(statuses))]
 
 
 def _rank_view(status: WorkerStatus) -> tuple[int, ...]:
