@@ -134,3 +134,16 @@ def test_adam_keeps_its_moments(workspace):
         for name in ("run", "finished")
     )
     assert np.linalg.norm(actual - expected) < 0.005 * np.linalg.norm(expected)
+
+
+@for_each_release
+def test_a_finished_run_is_extended_before_its_first_start(workspace, release):
+    extract_job("early_stopping_run", release)
+    rounds = gradmesh.get_settings("finished")["training.rounds"]
+
+    gradmesh.change_settings("finished", {"training.rounds": rounds + 40})
+    report = workspace.run_json(*TRAIN[:-1], "finished")
+
+    assert gradmesh.get_job_status("finished").expected_last_round >= rounds + 40
+    expected = json.loads(Path("report.json").read_text())
+    assert report["metrics"]["log_loss"] < 1.01 * expected["metrics"]["log_loss"]

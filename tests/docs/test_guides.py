@@ -20,6 +20,8 @@ from tests.workspace import TIMEOUT_SECONDS
 
 REPOSITORY = Path(__file__).parents[2]
 PAGES = [REPOSITORY / "README.md", *sorted(REPOSITORY.glob("docs/*.md"))]
+# It has a test of its own.
+TUTORIAL = REPOSITORY / "docs/tutorial.md"
 BLOCK = re.compile(r"^(<!-- not run: .+ -->\n+)?```(?:sh|bash)\n((?s:.*?))^```", re.MULTILINE)
 NOT_RUNNABLE = re.compile(r" (JOB|RUN|KITS?|SHARD|STATE|MODEL|DATA)\b|benchmarks/")
 LOOPBACK_ADDRESS = re.compile(r"127\.0\.0\.1:\d+")
@@ -66,7 +68,9 @@ def find_unknown_words(text):
 
 
 @pytest.mark.parametrize(
-    "page", [page for page in PAGES if extract_script(page.read_text())], ids=lambda page: page.name
+    "page",
+    [page for page in PAGES if page != TUTORIAL and extract_script(page.read_text())],
+    ids=lambda page: page.name,
 )
 def test_commands_of_the_page_succeed(workspace, page):
     exit_code, output = run_script(workspace, extract_script(page.read_text()))

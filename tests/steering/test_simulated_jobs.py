@@ -1,11 +1,13 @@
 """Changed settings under faults, on the simulator."""
 
+import random
+
 import numpy as np
 import pytest
 
 from gradmesh.optimizers.config import TrainingConfig
 from gradmesh.protocol import MAX_ROUNDS, Amendment, Member
-from gradmesh.simulation.faults import Pause
+from gradmesh.simulation.faults import Kill, Pause, PowerLoss
 from gradmesh.simulation.weight_test import QuadraticLearner, create_topology
 from gradmesh.training.defaults import resolve_training_defaults
 from tests.protocol.cluster import TOPOLOGIES as SMALL_TOPOLOGIES
@@ -105,3 +107,27 @@ def test_a_changed_timeout_decides_when_a_paused_leader_is_replaced(timeout, is_
     run_to_position(simulator, 40)
     stop_workers(simulator, [find_leader(simulator)], Pause)
     assert (count_rounds(simulator, 3) > 5) == is_replaced
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_an_extension_races_with_the_end_and_with_restarts(seed):
+    rng, network = random.Random(seed), {"linger_seconds": 1e6, "reroute_rounds": 8}
+    topology = TOPOLOGIES[rng.choice(["pair", "flat", "outbound_only", "one_way"])]
+    simulator = create_simulator(
+        topology, 60, messages={"loss_rate": 0.05}, network=network, seed=seed
+    )
+    workers = simulator.workers
+    run_to_position(simulator, 59)
+    absent = rng.sample(sorted(workers), rng.randrange(len(workers)))
+    simulator.queue.run_for(rng.random() * rng.choice([0.02, 0.2]))
+    stop_workers(simulator, absent, rng.choice([Kill, PowerLoss, Pause]))
+    simulator.queue.run_for(rng.random() * rng.choice([0.02, 0.2]))
+    change_job(simulator, overrides={ROUNDS: 200})
+    simulator.queue.run_for(rng.random() * 0.2)
+    start_workers(simulator, absent)
+    run_to_position(simulator, 100)
+    run_until(simulator, lambda: not any(node.is_finished for node in list_nodes(simulator)))
+    simulator.run_until_finished()
+
+    assert_equal_weights(simulator)
+    assert {worker.read_state().committed.plan.position for worker in workers.values()} == {200}
