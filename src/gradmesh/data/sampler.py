@@ -9,6 +9,7 @@ The next segment and window load on other threads. journal/shuffling.md compares
 """
 
 import itertools
+import os
 import secrets
 import tempfile
 import weakref
@@ -33,6 +34,7 @@ from gradmesh.data.data_file import DataFile
 from gradmesh.data.encoding import FeatureEncoding
 from gradmesh.data.memo import Memo
 from gradmesh.data.prefetch import Prefetcher
+from gradmesh.data.read_ahead import map_ahead
 from gradmesh.data.reader import encode_file
 from gradmesh.data.row_cache import (
     BLOCK_ROW_COUNT,
@@ -59,6 +61,8 @@ from gradmesh.errors import GradmeshError
 DEFAULT_MEMORY_BYTES = 64 << 20
 # A window from the cache is a fraction of the memory budget, which keeps its load time short.
 _WINDOWS_PER_BUDGET = 4
+_MAX_THREAD_COUNT = 4
+_MAX_PART_ROW_COUNT = 1 << 18
 _MAX_SMALL_SHARD_BYTES = 16 << 20
 _SEGMENT_STREAM, _WINDOW_STREAM, _ROW_STREAM = range(3)
 
@@ -267,10 +271,15 @@ class ShardSampler:
             for source, stripes in parts
         ]
 
-        def read_rows() -> Iterator[Rows]:
-            for source, stripes in parts:
-                yield from _select_stripes(self._read_source(source, self._config), stripes)
+        def read_part(part: tuple[Source, list[Stripes]]) -> list[Rows]:
+            return list(_select_stripes(self._read_source(part[0], self._config), part[1]))
 
+        def read_rows() -> Iterator[Rows]:
+            return itertools.chain.from_iterable(map_ahead(read_part, parts, thread_count))
+
+        # A prefetch has time, and would take the cores from training.
+        max_count = 1 if self._segments.part else _MAX_THREAD_COUNT
+        thread_count = min(len(os.sched_getaffinity(0)), max_count)
         digest = self._format_digest + xxhash.xxh3_128_hexdigest(msgspec.json.encode(identity))
         # Consecutive segments alternate between two caches, because both are in use.
         cache_name = str((epoch_index * self._segment_count + index) % 2)
@@ -349,8 +358,10 @@ def create_generator(seed: int, stream: int, position: int) -> np.random.Generat
 
 
 def _group_stripes(stripes: Sequence[Stripes]) -> Iterator[tuple[Source, list[Stripes]]]:
-    """Yield the row groups that `stripes` has of each source."""
-    for source, members in itertools.groupby(stripes, lambda item: item.group.source):
+    """Yield parts of one source each, which are small enough for memory or have one row group."""
+    offsets = itertools.accumulate(item.group.row_count for item in stripes)
+    keys = ((item.group.source, next(offsets) // _MAX_PART_ROW_COUNT) for item in stripes)
+    for (source, _), members in itertools.groupby(stripes, lambda _: next(keys)):
         items = list(members)
         yield Source(source.file, tuple(item.group.index for item in items), source.times), items
 
