@@ -6,6 +6,7 @@ import subprocess
 import sys
 from contextlib import closing, suppress
 from functools import partial
+from http.client import HTTPConnection
 from pathlib import Path
 
 import pyarrow as pa
@@ -132,6 +133,17 @@ def test_objects_have_the_rows_of_the_same_files(server, write_file, tmp_path):
     }.items():
         with pytest.raises(InputError, match=message):
             compute_statistics(Path(f"s3://{name}"), DataConfig(shards="*"))
+
+
+def test_refused_credentials_are_named(server, tmp_path):
+    server.write_object("shards/a.csv", create_columns([0]))
+    # From now on, moto verifies each request, and it knows no key.
+    with closing(HTTPConnection(os.environ["AWS_ENDPOINT_URL"].removeprefix("http://"))) as client:
+        client.request("POST", "/moto-api/reset-auth", "0", {"Content-Type": "text/plain"})
+        assert client.getresponse().status == 200
+    with pytest.raises(ReadError, match=r"s3://fraud/shards: .*AWS credentials") as error:
+        find_shards(DataConfig(shards="s3://fraud/shards/*"), tmp_path)
+    assert error.value.exit_code == 2
 
 
 def test_prefix_follows_its_objects_and_outlasts_an_outage(server, tmp_path):

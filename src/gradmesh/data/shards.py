@@ -170,12 +170,8 @@ def _build_missing_error(path: Path) -> InputError:
 
 
 def _expand_pattern(pattern: str, base_directory: Path) -> list[Path]:
-    if prefix := find_object(Path(pattern)):
-        bucket = ObjectPath(*prefix.parts[:2])
-        matches = expand_glob(bucket, "/".join(prefix.parts[2:])) if prefix != bucket else [bucket]
-        if not (matches := [path for path in matches if is_data_name(path.name)]):
-            raise InputError(f"data.shards: {pattern!r} matches no object; correct the pattern")
-        return sorted(matches, key=lambda path: compute_sort_key(str(path)))
+    if object_pattern := find_object(Path(pattern)):
+        return _expand_object_pattern(object_pattern)
     if path_exists(base_directory / pattern):
         return [base_directory / pattern]
     base_part_count = 0 if os.path.isabs(pattern) else len(base_directory.parts)
@@ -205,6 +201,19 @@ def _expand_pattern(pattern: str, base_directory: Path) -> list[Path]:
             "correct the pattern, which is relative to the job file"
         )
     return sorted(matches, key=lambda path: (compute_sort_key(str(path))[0], path))
+
+
+def _expand_object_pattern(pattern: ObjectPath) -> list[Path]:
+    """Credentials may cover only a prefix, so the search starts at the part before any wildcard."""
+    prefix = next(path for path in (pattern, *pattern.parents) if set(path.key).isdisjoint("*?["))
+    matches: list[Path] = []
+    # Unlike `expand_glob`, this reports a denied access.
+    if prefix.key and path_exists(prefix):
+        remainder = "/".join(pattern.parts[len(prefix.parts) :])
+        matches = expand_glob(prefix, remainder) if remainder else [prefix]
+    if not (matches := [path for path in matches if path == pattern or is_data_name(path.name)]):
+        raise InputError(f"data.shards: '{pattern}' matches no object; correct the pattern")
+    return sorted(matches, key=lambda path: compute_sort_key(str(path)))
 
 
 def compute_sort_key(name: str) -> tuple[list[str | int], str]:
