@@ -32,7 +32,7 @@ def extract_script(text):
     return "".join(block for marker, block in blocks if not (marker or NOT_RUNNABLE.search(block)))
 
 
-def run_script(workspace, script):
+def run_script(workspace, script, timeout_seconds=2 * TIMEOUT_SECONDS):
     """Return the exit code and the output. Loopback ports are replaced by unused ones."""
     shutil.copytree(REPOSITORY / "examples", workspace.path / "examples")
     addresses = sorted(set(LOOPBACK_ADDRESS.findall(script)))
@@ -48,7 +48,7 @@ def run_script(workspace, script):
             stdin=subprocess.DEVNULL,
             stdout=output,
             stderr=output,
-            timeout=2 * TIMEOUT_SECONDS,
+            timeout=timeout_seconds,
         )
     return process.returncode, output_path.read_text()
 

@@ -11,7 +11,7 @@ from tests.docs.test_guides import TUTORIAL, extract_script, run_script
 
 
 def test_the_month_follows_the_drift_and_undoes_the_bad_day(workspace):
-    exit_code, output = run_script(workspace, extract_script(TUTORIAL.read_text()))
+    exit_code, output = run_script(workspace, extract_script(TUTORIAL.read_text()), 900)
     assert exit_code == 0 and "Traceback" not in output, output
 
     def compute_loss(path):

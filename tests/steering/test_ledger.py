@@ -9,8 +9,10 @@ from tests.progress.logs import JobLog
 ROUNDS, RATE = "training.rounds", "training.learning_rate"
 
 
-def create_continuous_log(worker_count=6):
-    log = JobLog(worker_count, 1, is_continuous=True, decay_rounds=100)
+def create_continuous_log(worker_count=6, has_row_owners=True):
+    log = JobLog(
+        worker_count, 1, is_continuous=True, decay_rounds=100, has_row_owners=has_row_owners
+    )
     log.settings = log.settings.apply_overrides({ROUNDS: MAX_ROUNDS})
     return log
 
@@ -120,6 +122,17 @@ def test_a_continuous_worker_has_its_weight_after_as_many_steps_as_it_missed(
     assert log.summarize_weights().missing_workers == ()
     assert log.plan.round == log.plan.position == 1000 + 2 * absent_count
     assert not log.plan.weight_factors and not log.events
+
+
+def test_the_weight_in_an_unknown_model_is_that_in_its_average_until_the_result():
+    log = create_continuous_log(has_row_owners=False)
+    log.append_rounds(1000)
+    log.append_rounds(40, absent=[1])
+    log.append_rounds(80)
+    expected = 1 - (1 - 0.98**40) * 0.98**80
+    assert log.summarize_weights().applied_weights[1] == pytest.approx(expected)
+    log.append_amendment("set", overrides={ROUNDS: 1130})
+    assert finish_job(log).missing_workers == ()
 
 
 def test_a_finish_names_a_worker_that_has_just_returned_and_repeats_no_round():

@@ -5,6 +5,7 @@ import random
 import numpy as np
 import pytest
 
+from gradmesh.client.report import create_report
 from gradmesh.optimizers.config import TrainingConfig
 from gradmesh.protocol import MAX_ROUNDS, Amendment, Member
 from gradmesh.simulation.faults import Kill, Pause, PowerLoss
@@ -96,6 +97,22 @@ def test_a_finished_job_continues_with_more_rounds(topology, has_exited):
     assert_equal_weights(simulator)
     assert {worker.read_state().committed.plan.round for worker in workers.values()} == {200}
     assert not np.array_equal(simulator.get_final_models()[0], former_model)
+
+
+def test_the_former_result_of_an_absent_worker_is_not_reported():
+    simulator = create_simulator("flat", 60, network={"linger_seconds": 1e6})
+    simulator.run_until_finished()
+    simulator.inject_fault(Kill(workers=(0,)))
+    # The simulator hands an amendment to the lowest index.
+    change_job(simulator, overrides={ROUNDS: 120})
+    simulator.workers[1].apply_amendments(simulator.membership.signed_amendments)
+    run_to_position(simulator, 100)
+    run_until(simulator, lambda: all(node.is_finished for node in list_nodes(simulator)))
+
+    states, read_model = simulator.read_states(), simulator.get_final_models().get
+    report, trained = create_report(states, simulator.membership, read_model)
+    assert states[0].committed.plan.is_final and trained.position == 120
+    assert report.has_consensus and not report.audit.violations and report.missing_workers == (0,)
 
 
 @pytest.mark.parametrize(("timeout", "is_replaced"), [(0.5, True), (20, False)])

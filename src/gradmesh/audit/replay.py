@@ -23,6 +23,7 @@ from gradmesh.protocol import (
     WeightSummary,
     count_attackers,
     is_input_conserved,
+    is_job_over,
     replay_total,
     summarize_weights,
 )
@@ -32,10 +33,10 @@ def select_newest_state(states: Iterable[StoredState]) -> StoredState | None:
     return max(states, key=lambda s: (s.committed.entry.index, s.head.entry[:2]), default=None)
 
 
-def count_final_models(states: Iterable[StoredState]) -> int:
+def count_final_models(states: Iterable[StoredState], membership: Membership) -> int:
     """Count those that a log has certified, and none with which a log has started."""
-    plans = (state.committed.plan for state in states)
-    results = (plan.list_certified_checkpoints()[-1] for plan in plans if plan.is_final)
+    ledgers = (s.committed.ledger for s in states if is_job_over(s.committed.ledger, membership))
+    results = (ledger.plan.list_certified_checkpoints()[-1] for ledger in ledgers)
     return len({result.digest for result in results if result.entry.term})
 
 
@@ -44,11 +45,11 @@ def audit_durable_states(
 ) -> AuditReport:
     """A missing state, a wrong final weight or a tolerated altered sum makes it incomplete."""
     missing, summary = membership.members.keys() - states.keys(), WeightSummary({})
-    violations, relative_error = _describe_log_faults(states), None
+    violations, relative_error = _describe_log_faults(states, membership), None
     altered_sums: tuple[int, ...] = ()
     if (newest := select_newest_state(states.values())) and newest.head.plan.round:
         summary = summarize_weights(newest.head.ledger, membership)
-        if newest.committed.plan.is_final:
+        if is_job_over(newest.committed.ledger, membership):
             missing.update(summary.missing_workers)
     if round_input := _find_latest_input(states):
         relative_error, altered_pushes = _replay_input(round_input, states)
@@ -87,10 +88,10 @@ def audit_durable_states(
     )
 
 
-def _describe_log_faults(states: Mapping[int, StoredState]) -> list[str]:
+def _describe_log_faults(states: Mapping[int, StoredState], membership: Membership) -> list[str]:
     indexes = {state.head.ledger.failed_index for state in states.values()}
     violations = [f"entry {index} failed the online audit" for index in sorted(indexes - {0})]
-    if count_final_models(states.values()) > 1:
+    if count_final_models(states.values(), membership) > 1:
         violations.append("the workers have different final models")
     return violations
 

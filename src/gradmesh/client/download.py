@@ -20,7 +20,8 @@ from gradmesh.protocol import (
 from gradmesh.transport.errors import LinkError
 
 _ATTEMPT_COUNT = 5
-_POLL_SECONDS = 0.2
+_POLL_SECONDS, _RETRY_SECONDS = 0.2, 1.0
+_MAX_STALL_SECONDS = 20.0
 # A tenth of a site's link. Sending at full speed slowed a job by 13%: journal/continuous-jobs.md.
 _MAX_BYTES_PER_SECOND = 12.5e6
 
@@ -36,6 +37,8 @@ def download_checkpoint(cluster: Cluster) -> tuple[Checkpoint, WorkerStatus]:
         if compute_digest(data) == checkpoint.digest:
             return decode_checkpoint(data), view
         failure_counts[index] += 1
+        # The worker may still be writing it.
+        time.sleep(_RETRY_SECONDS)
     raise GradmeshError(
         f"no worker has sent an intact copy of the checkpoint of round {checkpoint.round}; check "
         "the links with `gradmesh check KITS`, or export from a worker's state directory"
@@ -43,6 +46,7 @@ def download_checkpoint(cluster: Cluster) -> tuple[Checkpoint, WorkerStatus]:
 
 
 def _wait_for_checkpoint(cluster: Cluster) -> tuple[CheckpointStatus, list[int], WorkerStatus]:
+    last_round, progressed_at = None, time.monotonic()
     while True:
         result = cluster.query_members()
         statuses = [answer.status for answer in result.answers]
@@ -55,7 +59,9 @@ def _wait_for_checkpoint(cluster: Cluster) -> tuple[CheckpointStatus, list[int],
         for checkpoint in reversed(view.checkpoints):
             if checkpoint.position and not checkpoint.is_discarded and checkpoint.digest in holders:
                 return checkpoint, holders[checkpoint.digest], view
-        if view.term.wait_reason not in (None, "gradients", "stragglers"):
+        if view.round != last_round:
+            last_round, progressed_at = view.round, time.monotonic()
+        if time.monotonic() > progressed_at + _MAX_STALL_SECONDS:
             raise GradmeshError(
                 "the job has no checkpoint of a trained model yet; `gradmesh status` shows what it "
                 "waits for"

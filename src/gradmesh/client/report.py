@@ -12,7 +12,7 @@ from gradmesh.client.run_directory import RunDirectory
 from gradmesh.client.states import read_durable_states, read_findings, read_state_directory
 from gradmesh.data.reader import iterate_batches
 from gradmesh.errors import GradmeshError
-from gradmesh.protocol import Finding, Membership, StoredState
+from gradmesh.protocol import Finding, Membership, StoredState, is_job_over
 from gradmesh.provisioning.kit import Kit
 from gradmesh.provisioning.manifest import Manifest
 from gradmesh.training.factory import create_trainer
@@ -66,7 +66,8 @@ def create_report(
 ) -> tuple[JobReport, TrainedModel]:
     """`read_model` returns the final model of the worker with an index, if that has it."""
     for index, state in sorted(states.items()):
-        if state.committed.plan.is_final and (model := read_model(index)) is not None:
+        is_over = is_job_over(state.committed.ledger, membership)
+        if is_over and (model := read_model(index)) is not None:
             break
     else:
         raise GradmeshError(_NO_RESULT_MESSAGE)
@@ -74,7 +75,7 @@ def create_report(
     report = JobReport(
         audit=audit_durable_states(states, membership, findings),
         result_worker=index,
-        has_consensus=count_final_models(states.values()) <= 1,
+        has_consensus=count_final_models(states.values(), membership) <= 1,
         missing_workers=trained.missing_workers,
         added_workers=dict(trained.added_workers),
         removed_workers=dict(trained.removed_workers),

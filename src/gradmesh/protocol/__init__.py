@@ -28,7 +28,7 @@ from gradmesh.protocol.progress.job_state import (
 from gradmesh.protocol.progress.ledger import Ledger, resume_ledger
 from gradmesh.protocol.progress.replica import replay_log
 from gradmesh.protocol.progress.schedule import sum_remaining_factors
-from gradmesh.protocol.progress.steering import ROUNDS_KEY, is_job_over
+from gradmesh.protocol.progress.steering import ROUNDS_KEY, compute_average_span, is_job_over
 from gradmesh.protocol.progress.stored_state import (
     StoredState,
     create_stored_state,
@@ -217,6 +217,7 @@ __all__ = [
     "WeightSummary",
     "WorkerStateName",
     "WorkerStatus",
+    "compute_average_span",
     "compute_digest",
     "compute_max_packet_bytes",
     "count_attackers",

@@ -11,13 +11,19 @@ import numpy as np
 
 from gradmesh.arrays import FloatVector, view_bytes
 from gradmesh.optimizers.config import TrainingConfig
-from gradmesh.protocol import Gradient, GradientTask, Learner, LearnerState, Step, override_table
+from gradmesh.protocol import (
+    Gradient,
+    GradientTask,
+    Learner,
+    LearnerState,
+    Step,
+    compute_average_span,
+    override_table,
+)
 from gradmesh.training.wrapper import LearnerWrapper
 
 # Consecutive models are nearly equal, and an update is a pass over all rows of every table.
 _INTERVAL_ROUNDS = 8
-# The time constant is half of `training.decay_rounds`, and at most this part of the job so far.
-_MAX_SPAN_FRACTION = 0.25
 _CHUNK_SIZE = 2**16
 
 
@@ -42,7 +48,7 @@ class AveragingLearner(LearnerWrapper):
         self._learner.apply_step(step)
         if (step_count := step.position + 1) % _INTERVAL_ROUNDS == 0:
             config = override_table(self._config, "training", step.overrides)
-            span = min(config.decay_rounds / 2, _MAX_SPAN_FRACTION * step_count)
+            span = compute_average_span(config.decay_rounds, step_count)
             self._update_average(min(1.0, _INTERVAL_ROUNDS / span))
 
     def save_state(self) -> LearnerState:

@@ -10,6 +10,8 @@ from gradmesh.protocol.progress.participation import Participation
 from gradmesh.protocol.wire.settings import Overrides, ProtocolSettings
 
 ROUNDS_KEY = "training.rounds"
+# The average of a young job must not retain its untrained models.
+_MAX_SPAN_FRACTION = 0.25
 
 
 def resolve_overrides(ledger: Ledger, amendment: Amendment, initial: ProtocolSettings) -> Overrides:
@@ -35,16 +37,26 @@ def scale_peak_rate(model: ModelProgress, ratio: float) -> ModelProgress:
     return replace(model, scheduled_factor=model.scheduled_factor / ratio)
 
 
+def compute_average_span(decay_rounds: int, step_count: int) -> float:
+    """Return the time constant of a continuous job's moving average, in steps."""
+    return max(1.0, min(decay_rounds / 2, _MAX_SPAN_FRACTION * step_count))
+
+
 def cancel_debts(
     previous: ModelProgress, model: ModelProgress, parts: Participation, settings: ProtocolSettings
 ) -> ModelProgress:
     """In a continuous job, each step of a worker cancels one that it has missed.
 
-    Debts count steps, and `share` those that the moving average of the model spans.
+    Debts count steps. An unknown model may have forgotten the worker meanwhile, so its moving
+    average lacks that worker for longer: journal/continuous-jobs.md.
     """
     accounts = model.copy_accounts()
     debts = previous.accounts["debt"] + parts.is_absent - parts.is_contributing
-    accounts["debt"] = np.maximum(debts, 0)
-    accounts["missed_rate"] = accounts["deficit"] = 0
+    accounts["debt"], accounts["missed_rate"] = np.maximum(debts, 0), 0
+    if not settings.has_row_owners:
+        span = compute_average_span(settings.decay_rounds, model.step_count)
+        deficits = accounts["average_deficit"] * (1 - 1 / span) + parts.is_absent / span
+        # A subnormal number has other bits on some processors.
+        accounts["average_deficit"] = deficits * (deficits > 1e-9)
     share = float(min(model.step_count, settings.decay_rounds))
     return replace(model, account_bytes=accounts.tobytes(), share=share)

@@ -52,6 +52,8 @@ def summarize_weights(ledger: Ledger, membership: Membership) -> WeightSummary:
     is_added = accounts["step_count"] + accounts["missed_count"] < model.step_count
     excused_fraction = 0 if ledger.is_strict and is_small_job(workers) else MAX_MISSED_FRACTION
     unclipped = _compute_unclipped_weights(model, is_added, excused_fraction)
+    if not ledger.has_result:
+        unclipped = np.minimum(unclipped, 1 - accounts["average_deficit"])
     retained = (1 - accounts["clipped_weight"]).clip(0, 1)
     # A model that has not converged still lacks what an ended clip has removed.
     retained = retained.clip(
