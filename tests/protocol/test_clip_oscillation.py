@@ -22,9 +22,6 @@ def create_model():
     return SparseModel(TASK)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the radius does not follow a site's curvature"
-)
 def test_the_site_with_the_highest_positive_rate_is_not_named_as_clipped(tmp_path, monkeypatch):
     monkeypatch.setattr(FactoryModule, "create_model", create_model, raising=False)
     for index in range(TASK.worker_count):

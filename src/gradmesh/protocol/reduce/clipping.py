@@ -16,6 +16,7 @@ from functools import lru_cache
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 
 from gradmesh.kernels.folds import Doubles
 from gradmesh.protocol.consensus.roster import Roster
@@ -31,7 +32,7 @@ from gradmesh.protocol.reduce.metric import (
     compute_products,
     create_norm,
 )
-from gradmesh.protocol.wire.medians import MAX_MEDIAN, WorkerMedians
+from gradmesh.protocol.wire.medians import MAX_MEDIAN, MAX_RADIUS_FACTOR, WorkerMedians
 from gradmesh.protocol.wire.pushes import Average, Push
 from gradmesh.protocol.wire.settings import ProtocolSettings
 from gradmesh.protocol.wire.vectors import Vector
@@ -55,6 +56,9 @@ _MIN_POSITIVE_COUNT = 16
 # Until it has, one such row may be this many times as long as the mean one, and it or its absence
 # may add this growth. With 4 and 32, an attack exceeded the bound. journal/rare-positives.md
 _ROW_LENGTH_FACTOR, _ROW_GROWTH = 3.5, 16
+# The limits are at least this multiple of what the worker at a high rank needs. A loss spike
+# decays over about ten rounds. journal/oscillation-clipped-honest-sites.md
+_RANK_MARGIN, _RADIUS_FACTOR_DECAY = 2, 0.9
 _TINY = 1e-100
 
 _WorkerValues = tuple[tuple[int, float], ...]
@@ -170,6 +174,8 @@ def compute_clip(inputs: Sequence[ClipInput], context: RoundContext) -> ClipResu
 
     # A score is convex, so it stays below the line between those for the factors 0 and 1.
     before, after = compute_scores(decayed), compute_scores(measured)
+    radius_factor = _compute_radius_factor(inputs, after, context)
+    before, after = before / radius_factor, after / radius_factor
     # A push within the usual radius passes also if the radius has fallen below the average.
     rates = np.minimum(update.rates, 1 - settings.tracking.smoothing)
     headroom = np.maximum(1 - before, rates * usual_radii / radii)
@@ -177,7 +183,29 @@ def compute_clip(inputs: Sequence[ClipInput], context: RoundContext) -> ClipResu
     max_lengths = _compute_max_sum_length(inputs, roster) * limits * expected.allowances
     max_lengths[[len(item.weights) == 1 for item in inputs]] = math.inf
     factors = np.fmin(factors, (max_lengths + _TINY) / (measured.lengths + _TINY))
+    medians = replace(medians, radius_factor=radius_factor)
     return ClipResult(factors.tolist(), medians, update.encode_averages(factors))
+
+
+def _compute_radius_factor(
+    inputs: Sequence[ClipInput], scores: Doubles, context: RoundContext
+) -> float:
+    """Return the factor on all limits, which exceeds 1 if more workers need it than can attack.
+
+    At most `f` of those above the rank attack, and the others are too many to be moved there by
+    attackers with the resulting limits. A sum can be forged, so its signed lengths must confirm it.
+    """
+    median_length = statistics.median_low([x for item in inputs for x in item.lengths] or [0.0])
+    factors: list[float] = []
+    for item, score in zip(inputs, scores.tolist(), strict=True):
+        factor = _RANK_MARGIN * score
+        if len(item.lengths) > 1:
+            factor = min(factor, statistics.median_low(item.lengths) / (median_length + _TINY))
+        factors += [factor] * len(item.lengths)
+    rank = (1 + _RANK_MARGIN) * context.roster.attacker_count
+    previous = context.clip_state.medians
+    decayed = 1 + _RADIUS_FACTOR_DECAY * (previous.radius_factor - 1) if previous else 1.0
+    return min(MAX_RADIUS_FACTOR, max([decayed, *sorted(factors, reverse=True)[rank : rank + 1]]))
 
 
 def _count_rows(settings: ProtocolSettings) -> float:

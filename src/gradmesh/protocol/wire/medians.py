@@ -6,6 +6,7 @@ from msgspec import Meta, Struct
 
 # Exceeds the squared length of any share.
 MAX_MEDIAN = 1e60
+MAX_RADIUS_FACTOR = 64.0
 
 _Median = Annotated[float, Meta(ge=0, le=MAX_MEDIAN)]
 
@@ -19,9 +20,11 @@ class WorkerMedians(Struct, frozen=True, array_like=True):
             divided by the smallest `gradient_scale` in its group.
         growth: The magnitude of its product with the model.
         loss: Its training loss, or `MAX_MEDIAN` if that is unknown.
+        radius_factor: Multiplies all limits while many workers exceed them.
     """
 
     energies: tuple[_Median, ...]
     unexplained_fraction: _Median
     growth: _Median
     loss: _Median
+    radius_factor: Annotated[float, Meta(ge=1, le=MAX_RADIUS_FACTOR)] = 1.0
