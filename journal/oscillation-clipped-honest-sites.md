@@ -1,6 +1,7 @@
 # An oscillating model clipped honest sites
 
-**Open.** `tests/protocol/test_clip_oscillation.py` is a strict xfail.
+Fixed: all limits widen while more workers exceed them than attackers can explain. The tests are
+`tests/protocol/test_clip_oscillation.py` and `test_radius_factor.py`.
 
 ## How it showed
 
@@ -32,17 +33,40 @@ Short terms amplify it. An average over ten rounds cancels much of an oscillatio
 
 A job of 30 rounds of 2,048 rows at scale 0.002 had 0.935, 1.000 with terms of 60 rounds, and 0.969 without overlap.
 
+With 48 workers it was worse: a lowest weight of 0.72, and 16 named. Recordings without the clip showed the cause more clearly. It is mostly one loss spike. Within two
+rounds, the median gradient of the last site grew from 0.04 to 0.74 in one job and to 1.88 in another, while the job's median grew from 0.04 to 0.09.
+A third of the workers exceeded their limits, and the job tolerates 4% of attackers. The median discards that fact.
+
 ## Options
 
-- **More calibrations** gain nothing, as the table shows.
-- **Averages that outlive a term** need a handover between parents whose groups differ. The single long term shows what they could gain, which is not all. Not built.
-- **An allowance for both signs, or a radius in proportion to the shard's positive rate,** would give the same room to an attacker with such a shard. Not tried.
-- **Optimizer defaults that oscillate less** remove the cause and leave the clip as it is. Their cost in rounds is not measured.
+To compare rules, I recorded every worker's fold in six jobs without a clip (24, 48 and 240 workers, five seeds, one without overlap), and replayed them through the real
+trees and clip with terms of 2, 3, 10 and 60 rounds. "Lagged" makes each site's parent use the previous entry's medians, as at 900 workers. Attacks ran in lockstep,
+on 20 workers and seed 21, as the rise of the held-out loss.
+
+| Rule | Lowest honest weight | Lagged | Hotspots, logistic, `used` | Long, MLP, Newton |
+|---|---|---|---|---|
+| Before | 0.796 | 0.721 | 18.9% | 7.7% |
+| A worker may have 10 times the mean of all averages, from the previous entry | 0.965 | | | |
+| The same from the current round, in up to 4 passes | 0.995 | 0.984 | 90%, with the check of signed lengths | 9.1% |
+| Limits are twice the need at rank `3f + 1`, and the excess decays by 30% a round | 0.990 | 0.983 | 19.3% | 8.0% |
+| The same with 1.6 times the need | 0.975 | 0.967 | | |
+| The same without any decay | 0.988 | 0.977 | | |
+| **Twice, and a decay of 10%** | 0.992 | 0.995 | | 8.4% |
+
+- **The mean** vanishes at a stationary point, so I expected it to give attackers nothing. But an adaptive optimizer takes many rounds to cancel a hotspot attacker's push,
+  and until then that push is the mean. It also widens the limits in the first rounds, when all workers agree and nobody needs it.
+- **The rank** needs `2f + 1` honest workers beyond half of their limits. Attackers with twice that limit have the force of `2f` such workers, so they cannot hold them there.
+  In the attack tasks the factor was about 0.8, and so had no effect: 10 of 12 cells were equal to the old ones within 0.1 points.
+- **Not clipping sums against other sums** was rejected on paper. It leaves the flat tree and the groups of a 900-worker job as they were. A forged sum of 150 workers could also
+  have 150 signed lengths, in any direction, where an honest one has about 12. Signed lengths only confirm a sum's score instead.
+- **More calibrations** gained nothing, as the first table shows.
+- **Averages that outlive a term** need a handover between parents whose groups differ. A single term still had 0.868, so they would not suffice.
+
+What remains is a single worker whose push is 4 times the median in a term's first rounds, where an average has not yet smoothed it. That is the 0.992.
 
 ## Wrong guesses
 
 - That the calibration is missing or outdated. In one job its length grew sixfold between rounds 12 and 28, but a current one did not help.
 - That the job's medians are missing in a term's first round. The leader clipped these sites, and it has enough workers to use its own medians.
 - That short terms alone cause it. Full averages of 18 pushes were clipped too, by factors down to 0.49.
-
-Parents with two or four inputs also clipped single pushes, by the limit on growth, in the first rounds of a job or a term. That was not investigated.
+- That a push within the limit may always pass, also while a young average exceeds that limit. That raised the harm of attacks on the long task by 15%, which I first blamed on the new factor.
