@@ -55,12 +55,7 @@ def test_altered_copies_change_no_honest_weight(has_own_digest):
     assert_honest_weights(simulator, attacker)
 
 
-CAUSES_REPAIRS = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the job repairs its exclusions"
-)
-
-
-@pytest.mark.parametrize("attacker", [22, pytest.param(4, marks=CAUSES_REPAIRS)])
+@pytest.mark.parametrize("attacker", [22, 4, 9])
 def test_a_worker_with_several_parents_neither_stalls_the_job_nor_removes_a_worker(attacker):
     faults = [{"kind": "gradient_scale", "workers": [attacker], "scale": 1, "extra_pushes": 3}]
     simulator = create_simulator(TOPOLOGY, ROUND_COUNT, faults)

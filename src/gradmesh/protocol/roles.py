@@ -126,7 +126,9 @@ class TermRoles:
                 self._vectors.offer_copy(link, vector)
                 self._links.mark_due([link])
         self.inbox.start_round(context, now)
-        self._avoid_workers(context, context.clip_state.barred_mask | self.inbox.excluded_mask)
+        self._avoid_workers(context, context.clip_state.barred_mask | self.inbox.pinned_mask)
+        if self.inbox.pinned_mask >> self._index & 1:
+            self.router.suspect_parent()
         if self.leader:
             self.leader.start_round()
 

@@ -42,7 +42,6 @@ def find_expected_workers(inbox: Inbox, subtree: Subtree) -> int:
     """Without a tolerated attacker, that is everybody who makes progress."""
     context = inbox.context
     mask = subtree.connected_mask & ~subtree.lagging_mask & context.roster.mask
-    mask &= ~inbox.excluded_mask
     if context.roster.attacker_count and context.needs_totals:
         mask &= context.plan.awaited_mask | context.contributor_mask
     return mask
@@ -138,7 +137,7 @@ class RoundDeadline:
     def find_deadline(self, subtree: Subtree, now: float) -> float:
         """Call it once a quorum has answered."""
         inbox, deadline = self._inbox, self._find_straggler_deadline(subtree, now)
-        mask = subtree.rejoining_mask & inbox.context.roster.mask & ~inbox.excluded_mask
+        mask = subtree.rejoining_mask & inbox.context.roster.mask
         is_rejoining = mask and mask & ~inbox.find_workers_with_totals()
         return max(deadline, self._pace_deadline) if is_rejoining else deadline
 

@@ -36,7 +36,7 @@ class Inbox:
     Attributes:
         started_at: When this worker got the round's entry, or entered the term.
         has_late_vote: Whether an own vote for an earlier round became durable in this one.
-        excluded_mask: The workers whose pushes count no longer in this term.
+        pinned_mask: The workers that count only as children of the leader, for this term.
         revision: Rises whenever the result of `list_pushes` changes.
     """
 
@@ -58,7 +58,7 @@ class Inbox:
         self._verified: dict[int, Push] = {}
         self._own: tuple[Vote, Vector | None] = _NO_VOTE, None
         self._is_verifying = False
-        self._duplicate_mask = self.excluded_mask = self.revision = 0
+        self._duplicate_mask = self.pinned_mask = self.revision = 0
         self.start_round(context, now)
 
     @property
@@ -74,7 +74,7 @@ class Inbox:
     def start_round(self, context: RoundContext, now: float) -> None:
         self.context, self.started_at = context, now
         self.history.start_round(context)
-        self._verified = {i: p for i, p in self._verified.items() if self._is_usable(p)}
+        self._verified = {i: p for i, p in self._verified.items() if self._accepts_push(p)}
         if not self._has_usable_total(self._own[0]):
             self._own = _NO_VOTE, None
         self.has_late_vote = False
@@ -85,7 +85,7 @@ class Inbox:
     def record_duplicates(self, mask: int) -> None:
         """Each duplicate costs a round, so an attacker gets only two in a term."""
         if self.context.roster.is_defended:
-            self.excluded_mask |= mask & self._duplicate_mask
+            self.pinned_mask |= mask & self._duplicate_mask
             self._duplicate_mask |= mask
 
     def add_own_vote(self, vote: Vote, vector: Vector | None, now: float) -> None:
@@ -136,14 +136,16 @@ class Inbox:
             return
         head = self.context.head
         senders = [i for i, push in self._unverified.items() if not push.head.is_newer_than(head)]
-        pushes = [p for p in map(self._unverified.pop, senders) if self._is_usable(p)]
+        pushes = [p for p in map(self._unverified.pop, senders) if self._accepts_push(p)]
         if pushes:
             self._is_verifying = True
             run = partial(self._find_errors, pushes, self.context)
             self._emit(Compute("vectors", run, partial(self._finish_verification, pushes)))
 
-    def _is_usable(self, push: Push) -> bool:
-        return not push.mask & self.excluded_mask and is_usable_push(self.context, push)
+    def _accepts_push(self, push: Push) -> bool:
+        is_leader = self._index == self.context.roster.get_leader(self.context.term)
+        refused_mask = self.pinned_mask & ~(is_leader << push.sender)
+        return not push.mask & refused_mask and is_usable_push(self.context, push)
 
     def _has_usable_total(self, vote: Vote) -> bool:
         """An own vote for an earlier round stands in for the next one, as a child's does."""
@@ -168,7 +170,7 @@ class Inbox:
                 self._emit(
                     Log("invalid_message", f"worker {push.sender}: {error}", is_warning=True)
                 )
-            elif self._is_usable(push):
+            elif self._accepts_push(push):
                 self._verified[push.sender] = push
                 self._checker.receive_push(push, self.history)
                 self._count_votes(list_current_votes(self.context, [push]), now)

@@ -173,7 +173,7 @@ class Leader:
             absent_mask |= (
                 context.plan.required_mask & create_mask(votes) & ~self._inbox.answered_mask
             )
-        if absent_mask & ~self._inbox.excluded_mask and now < start_deadline:
+        if absent_mask & ~self._inbox.pinned_mask and now < start_deadline:
             self.wait_reason = "start" if self._absent_mask else "restart"
             return start_deadline
         self.wait_reason = "gradients"
