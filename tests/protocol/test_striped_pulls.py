@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from gradmesh.protocol import decode_packet
 from gradmesh.protocol.reduce.blocks import encode_vector
 from gradmesh.protocol.wire import vectors
-from gradmesh.protocol.wire.messages import VectorStripe, encode_packet
+from gradmesh.protocol.wire.messages import StripeState, VectorStripe, encode_packet
 from gradmesh.protocol.wire.signatures import compute_digest
 from gradmesh.simulation.bandwidth import BandwidthModel
 from gradmesh.simulation.faults.failures import Kill, Slow
@@ -73,10 +73,12 @@ def test_no_worker_of_a_large_site_sends_many_copies():
     )
     run_to_position(simulator, 3)
     records, first_index = record_messages(simulator), get_head_index(simulator)
-    run_to_position(simulator, 7)
-    stripe_count = len(find_newest_node(simulator).state.header.stripe_digests)
-    stripe_count *= get_head_index(simulator) - first_index
-    stripes = [(sender, receiver) for sender, receiver, m in records if isinstance(m, VectorStripe)]
+    run_to_position(simulator, 8)
+    # Stripes overtake their entry, so the first and the last recorded round are incomplete.
+    indexes = range(first_index + 1, first_index + 4)
+    stripe_count = len(find_newest_node(simulator).state.header.stripe_digests) * len(indexes)
+    totals = {(i, m.serial) for i, _, m in records if type(m) is StripeState and m.index in indexes}
+    stripes = [(i, j) for i, j, m in records if type(m) is VectorStripe and (j, m.serial) in totals]
     assert all(sender // 30 == receiver // 30 for sender, receiver in stripes)
     assert 50 < len(stripes) / stripe_count < 1.2 * 60
     assert max(Counter(sender for sender, _ in stripes).values()) < 3.5 * stripe_count
