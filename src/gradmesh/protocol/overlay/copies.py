@@ -41,6 +41,7 @@ class _Peer:
         copies: Its latest, by digest, including those that it has only announced.
         retained: The vectors of the detached message in each slot.
         sent_digests: Those of the copies that have a slot.
+        is_overdue: Whether an announced copy has timed out, and none has arrived since.
     """
 
     held: dict[Hashable, _HeldMessage] = field(default_factory=dict)
@@ -48,6 +49,7 @@ class _Peer:
     missing: tuple[bytes, ...] = ()
     retained: dict[Hashable, dict[bytes, Vector]] = field(default_factory=dict)
     sent_digests: dict[bytes, int] = field(default_factory=dict)
+    is_overdue: bool = False
 
 
 class VectorExchange:
@@ -151,6 +153,7 @@ class VectorExchange:
             raise ValueError(f"a copy of a vector does not have the digest {copy.digest.hex()}")
         peer = self._get_peer(link)
         link.needs_packet |= bool(copy.vector) and link is not parent
+        peer.is_overdue &= not (copy.vector and copy.digest in peer.copies)
         if copy.vector or copy.digest not in peer.copies:
             peer.copies[copy.digest] = copy
         held_digests = self._list_held_digests()
@@ -196,7 +199,8 @@ class VectorExchange:
         if not any(peer.held or peer.missing for peer in self._peers.values()):
             return
         vectors, live_links = self._collect_vectors(), self._links.live_links
-        announced = {key for k, p in self._peers.items() if k in live_links for key in p.copies}
+        senders = [p for k, p in self._peers.items() if k in live_links and not p.is_overdue]
+        announced = {key for sender in senders for key in sender.copies}
         announced.update(self._own)
         for link, peer in self._peers.items():
             missing: dict[bytes, None] = {}
@@ -206,6 +210,8 @@ class VectorExchange:
                         continue
                     if now >= item.request_at or digest not in announced:
                         missing[digest] = None
+                        for sender in senders:
+                            sender.is_overdue |= digest in sender.copies
                     else:
                         self._request_at = min(self._request_at, item.request_at)
             if peer.missing != tuple(missing):
