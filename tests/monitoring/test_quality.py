@@ -18,7 +18,7 @@ from gradmesh.monitoring.history import add_sample
 from gradmesh.monitoring.quality import Quality, QualityBoard, WorkerReport, summarize_sites
 from gradmesh.protocol import Gradient, GradientTask
 from gradmesh.provisioning.provision import provision_job
-from gradmesh.worker import quality_gossip
+from gradmesh.worker import quality_gossip, scoring_learner
 from gradmesh.worker.scoring_learner import ScoringLearner
 from tests.monitoring.fixtures import create_member, create_sample
 from tests.monitoring.test_live_job import create_page, scrape_metrics
@@ -78,7 +78,7 @@ def open_scorer(predict, events):
         compute_gradient=lambda _: GRADIENT, get_parameters=lambda: parameters
     )
     trainer, split = SimpleNamespace(predict=predict), SimpleNamespace(validation_rows=rows)
-    return ScoringLearner(learner, trainer, split, 64, lambda *event: events.append(event)), rows
+    return ScoringLearner(learner, trainer, split, 64, lambda *event: events.append(event), 0), rows
 
 
 def test_rows_are_scored_on_another_thread_without_changing_the_model():
@@ -96,6 +96,21 @@ def test_rows_are_scored_on_another_thread_without_changing_the_model():
     assert quality.row_count == 1000
     assert quality.log_loss == pytest.approx(log_loss(rows.labels, rows.numeric[:, 0]))
     assert quality.roc_auc == pytest.approx(roc_auc_score(rows.labels, rows.numeric[:, 0]))
+
+
+def test_one_slow_pass_does_not_delay_the_next(monkeypatch):
+    offsets = []
+    clock = SimpleNamespace(monotonic=lambda: time.monotonic() + 3600 * bool(offsets))
+    monkeypatch.setattr(scoring_learner, "time", clock)
+
+    def predict(_, batch):
+        offsets.append(3600)
+        return batch.numeric[:, 0]
+
+    scorer, _ = open_scorer(predict, [])
+    with closing(scorer):
+        # A pass has 16 minibatches.
+        wait_until(lambda: scorer.compute_gradient(GradientTask(0, 1, 0)) and len(offsets) > 32)
 
 
 def test_failing_predict_is_logged_and_stops_no_gradient():

@@ -18,6 +18,9 @@ from gradmesh.protocol import MemberStatus
 _Count = Annotated[int, Meta(ge=0, le=2**48)]
 _Value = Annotated[float, Meta(ge=0, le=1000)]
 
+# A larger job reports less often, so a link carries at most about 8 kB a second.
+_REPORTS_PER_SECOND = 100
+
 
 class Quality(Struct, frozen=True, array_like=True):
     """Those of the `Metrics` that `gradmesh status` shows, on validation rows."""
@@ -74,6 +77,11 @@ class QualityBoard:
                 self.reports[report.index] = (
                     replace(report, round=own_round) if is_ahead else report
                 )
+
+
+def compute_report_interval(member_count: int) -> float:
+    """Return the least time between two reports of a worker, in seconds."""
+    return max(member_count / _REPORTS_PER_SECOND, 1.0)
 
 
 def summarize_sites(

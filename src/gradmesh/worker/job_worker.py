@@ -18,6 +18,7 @@ from gradmesh.data.sampler import ShardSampler
 from gradmesh.data.validation import CountedSource, Split
 from gradmesh.data.validation_record import ValidationStore
 from gradmesh.errors import InputError
+from gradmesh.monitoring.quality import compute_report_interval
 from gradmesh.paths import (
     is_directory,
 )
@@ -112,7 +113,10 @@ def run_worker(
             learner = create_worker_learner(manifest, trainer, split or shard, row_count, initial)
             if split:
                 batch_size = manifest.job.training.batch_size
-                scorer = ScoringLearner(learner, trainer, split, batch_size, event_log.write_event)
+                interval = compute_report_interval(len(manifest.members))
+                scorer = ScoringLearner(
+                    learner, trainer, split, batch_size, event_log.write_event, interval
+                )
                 learner = stack.enter_context(closing(scorer))
             if isinstance(shard, GrowingShard):
                 shard.start_scanning(manifest.job.data.rescan_seconds)

@@ -9,16 +9,13 @@ import msgspec
 
 from gradmesh.arrays import Buffer
 from gradmesh.decoding import create_checked_decoder
-from gradmesh.monitoring.quality import WorkerReport
+from gradmesh.monitoring.quality import WorkerReport, compute_report_interval
 from gradmesh.transport.endpoint import Endpoint
 from gradmesh.worker.components import WorkerComponents
 from gradmesh.worker.shard_learner import ShardLearner
 
 # No packet starts with 0xC1. The last byte is the format version.
 _MAGIC = b"\xc1quality\x01"
-# A larger job gossips less often, so a link carries at most about 8 kB a second.
-_REPORTS_PER_SECOND = 100
-_MIN_INTERVAL_SECONDS = 1.0
 _MAX_REPORT_BYTES = 128
 
 _decode_reports = create_checked_decoder(msgspec.msgpack.Decoder(list[WorkerReport]))
@@ -41,7 +38,7 @@ class QualityGossip:
             return
         node, learner, board = self._components.node, self._components.learner, self._board
         members = self._components.membership.members
-        self._due_at = now + max(len(members) / _REPORTS_PER_SECOND, _MIN_INTERVAL_SECONDS)
+        self._due_at = now + compute_report_interval(len(members))
         board.reports = {
             i: report for i, report in board.reports.items() if i in members and i != node.index
         }

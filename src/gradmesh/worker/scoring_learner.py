@@ -25,7 +25,7 @@ from gradmesh.training.trainer import Trainer
 
 # Scoring takes at most this part of the time.
 _MAX_TIME_FRACTION = 0.01
-_MIN_INTERVAL_SECONDS = 1.0
+_RETRY_SECONDS = 60.0
 
 
 class ScoringLearner:
@@ -42,17 +42,19 @@ class ScoringLearner:
         split: Split,
         batch_size: int,
         write_event: EventWriter,
+        min_interval_seconds: float,
     ) -> None:
         self._learner = learner
         self._trainer = trainer
         self._split = split
         self._batch_size = batch_size
         self._write_event = write_event
+        self._min_interval_seconds = min_interval_seconds
         # Neither a learner nor a trainer need be thread-safe.
         self._lock = Lock()
         self._executor = DaemonExecutor("quality")
         self._pass: Iterator[bool] = iter(())
-        self._pass_seconds = self._due_at = 0.0
+        self._pass_seconds = self._previous_pass_seconds = self._due_at = 0.0
         self.quality: Quality | None = None
 
     def compute_gradient(self, task: GradientTask) -> Gradient:
@@ -109,13 +111,19 @@ class ScoringLearner:
                     is_complete = next(self._pass)
             except Exception as error:
                 # Training does not depend on `predict`, which may be the user's code.
-                self.quality, is_complete = None, True
+                self.quality, self._due_at = None, time.monotonic() + _RETRY_SECONDS
                 message = f"the model cannot score the validation rows: {error}"
                 self._write_event("quality_failed", message, logging.WARNING)
-                self._pass_seconds += _MIN_INTERVAL_SECONDS
+                return
         self._pass_seconds += time.monotonic() - started_at
-        pause_seconds = max(self._pass_seconds / _MAX_TIME_FRACTION, _MIN_INTERVAL_SECONDS)
-        self._due_at = time.monotonic() + pause_seconds if is_complete else 0.0
+        if not is_complete:
+            self._due_at = 0.0
+            return
+        # One slow pass, such as the first or one in a suspended process, must not delay the next.
+        seconds = min(self._pass_seconds, self._previous_pass_seconds)
+        self._previous_pass_seconds = self._pass_seconds
+        pause_seconds = max(seconds / _MAX_TIME_FRACTION, self._min_interval_seconds)
+        self._due_at = time.monotonic() + pause_seconds
 
     def _score_rows(self) -> Iterator[bool]:
         """Yield after each minibatch whether it was the last."""
