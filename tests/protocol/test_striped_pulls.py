@@ -79,7 +79,7 @@ def test_no_worker_of_a_large_site_sends_many_copies():
     stripe_count = len(find_newest_node(simulator).state.header.stripe_digests) * len(indexes)
     totals = {(i, m.serial) for i, _, m in records if type(m) is StripeState and m.index in indexes}
     stripes = [(i, j) for i, j, m in records if type(m) is VectorStripe and (j, m.serial) in totals]
-    assert all(sender // 30 == receiver // 30 for sender, receiver in stripes)
+    assert all(i // 30 == j // 30 for i, j, m in records if type(m) is VectorStripe)
     assert 50 < len(stripes) / stripe_count < 1.2 * 60
     assert max(Counter(sender for sender, _ in stripes).values()) < 3.5 * stripe_count
 
