@@ -39,6 +39,7 @@ OUTAGES = {
     "site, 45-55%": (1 / 6, 0.45, 0.55),
     "site, 85-95%": (1 / 6, 0.85, 0.95),
 }
+TRACES = (*OUTAGES, "seven faults", "churn", "steady churn")
 # A worker that returns later than this before the end may be named.
 SETTLING_ROUNDS = 40
 RULES = ("leave out", "custom", "built-in")
@@ -94,6 +95,21 @@ class RandomJob:
         while name == "churn" and trace.mean() > 0.95:
             start, index = generator.integers(trace.shape)
             trace[start : start + round(generator.uniform(0.005, 0.1) * rounds), index] = False
+        if name == "seven faults":
+            for start in generator.integers(rounds, size=7):
+                length = round(generator.uniform(0.02, 0.12) * rounds)
+                trace[start : start + length, generator.integers(self.worker_count)] = False
+        start = 1
+        while name == "steady churn" and start < len(trace):
+            count, length = (
+                max(1, round(0.05 * self.worker_count)),
+                0.005 * 20 ** generator.random(),
+            )
+            end = start + max(1, round(length * rounds))
+            trace[start : end + 1, generator.permutation(self.worker_count)[:count]], start = (
+                False,
+                end,
+            )
         return trace
 
     def train_model(self, trace, rule, seed=0):
@@ -172,11 +188,11 @@ class RandomJob:
 
 
 @threadpool_limits.wrap(limits=1)
-def measure_job(seed, key_factor):
+def measure_job(seed, key_factor, traces):
     """Return for each trace and rule: a loss over 2%, a returned worker named, and the goodput."""
     job, results = RandomJob(seed, key_factor), {}
     expected_losses, _, _ = job.train_model(job.create_trace("none", seed), "leave out")
-    cases = [(name, rule, 0) for name in (*OUTAGES, "churn") for rule in RULES]
+    cases = [(name, rule, 0) for name in traces for rule in RULES]
     for name, rule, order_seed in [("another seed", "leave out", 1), *cases]:
         trace = job.create_trace(name, seed)
         losses, last_round, named = job.train_model(trace, rule, order_seed)
@@ -193,9 +209,10 @@ def main():
         "--seeds", type=int, nargs=2, default=[1000, 1060], metavar=("START", "STOP")
     )
     parser.add_argument("--key-factor", type=int, default=1, help="multiplies the private keys")
+    parser.add_argument("--traces", nargs="+", choices=TRACES, default=TRACES)
     parser.add_argument("--processes", type=int, default=4)
     options, rows = parser.parse_args(), defaultdict(list)
-    measure = partial(measure_job, key_factor=options.key_factor)
+    measure = partial(measure_job, key_factor=options.key_factor, traces=options.traces)
     with Pool(options.processes) as pool:
         for worker_count, results in pool.imap(measure, range(*options.seeds)):
             for key, result in results.items():

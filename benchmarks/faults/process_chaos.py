@@ -31,7 +31,6 @@ from gradmesh.verification.history.checker import check_history
 from gradmesh.verification.history.recorder import FileRecorder
 
 MAX_LOSS_RATIO = 1.01
-CRASH_LOOP_FAILURE_COUNT = 3
 # This part of the kills aims at a recent victim, which is then usually still recovering.
 REPEATED_VICTIM_RATE = 0.1
 KILL_INTERVAL_SECONDS = 0.02
@@ -152,25 +151,12 @@ def train_with_faults(pool, job_path, directory, workload, outcome):
     return training.result()
 
 
-def list_unexplained_workers(ledger, named_indexes):
-    """A worker that is back for the last step is named only if it cannot get its repair."""
-    workers, absent_counts = ledger.workers, ledger.model.accounts["absent_count"]
-    is_at_bound = ledger.repair_rounds >= workers["missed_count"].max()
-    return [
-        index
-        for index in named_indexes
-        if not is_at_bound
-        and (absent_counts[index] or workers["failure_count"][index] < CRASH_LOOP_FAILURE_COUNT)
-    ]
-
-
 def check_run(directory, workload, report, reference, outcome):
     history_directory = directory / "history"
     history = check_history([history_directory], expect_final=True)
     loss_ratio = report.metrics.log_loss / reference.metrics.log_loss
     run, audit = RunDirectory(directory / "faulty-run"), report.audit
     ledger = read_durable_state(run.get_state_directory(report.result_worker)).committed.ledger
-    unexplained = list_unexplained_workers(ledger, report.missing_workers)
     outcome.figures |= {
         **history.counts,
         "named workers": len(report.missing_workers),
@@ -183,16 +169,11 @@ def check_run(directory, workload, report, reference, outcome):
         f"fewer than {workload.kill_count} kills were delivered": (
             outcome.figures["random kills"] == workload.kill_count
         ),
-        f"the audit is not exact: {audit}": (
-            audit.relative_error == 0
-            and not audit.violations
-            and audit.missing_workers == report.missing_workers
-            and audit.passed == (not report.missing_workers)
-        ),
+        f"the audit did not pass exactly: {audit}": audit.passed and audit.relative_error == 0,
         "a worker did not finish": all(
             worker.state == "finished" for worker in get_job_status(run.path).workers
         ),
-        f"workers {unexplained} are named without a cause": not unexplained,
+        f"workers {report.missing_workers} are named": not report.missing_workers,
         f"the repairs took {report.extension_rounds} rounds, above the longest absence": (
             report.extension_rounds <= ledger.workers["missed_count"].max()
         ),

@@ -54,15 +54,22 @@ class JobLog:
         header = Header(term, self.head, round_sum=round_sum, certified=certified)
         transition = advance_ledger(self.ledger, header, self.settings, self.membership)
         self.ledger, self.head = transition.ledger, EntryId(term, header.index)
-        self.updates.append(transition.update)
         self.events += transition.events
-        if isinstance(update := transition.update, StepUpdate):
+        self.record_update(transition.update, round_sum)
+        return transition.update
+
+    def record_update(self, update, round_sum):
+        self.updates.append(update)
+        if isinstance(update, StepUpdate):
             self._model_sums.append((*self._model_sums[-1], round_sum))
         else:
             self._model_sums.append(
                 self._model_sums[update.checkpoint.entry.index if update else -1]
             )
-        return update
+
+    def list_steps(self):
+        """Return the sums that lead to the present model."""
+        return self._model_sums[-1]
 
     def compute_shares(self):
         """Return each worker's part of the model's steps, relative to one that was never absent."""

@@ -14,6 +14,7 @@ from gradmesh.protocol.progress.ledger import (
     decode_ledger,
     encode_ledger,
 )
+from gradmesh.protocol.wire.masks import unpack_mask
 from tests.progress.logs import JobLog
 
 
@@ -83,17 +84,16 @@ def test_repayments_shift_the_last_steps_less_than_an_outage():
 
 
 @pytest.mark.parametrize("has_row_owners", [False, True])
-def test_a_job_with_churn_takes_steps_after_a_return_at_the_end(has_row_owners):
+def test_under_churn_only_an_unknown_model_needs_steps_after_a_late_return(has_row_owners):
     log = JobLog(30, has_row_owners=has_row_owners)
     for index in range(3):
         log.append_rounds(1, [index])
     log.append_rounds(957)
     log.append_rounds(38, [7])
     assert not log.ledger.is_strict and not log.finish_job().missing_workers
-    assert 10 < log.ledger.extension_rounds <= 38
+    assert log.ledger.extension_rounds in ([0] if has_row_owners else range(11, 39))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the last 42 steps repay nothing")
 def test_a_short_job_keeps_its_goodput_under_churn():
     log, absences = JobLog(90, 150, has_row_owners=True), create_churn(90, 150, 0)
     while log.plan.needs_gradients:
@@ -109,17 +109,21 @@ def test_a_job_with_early_stopping_repays_a_debt_soon():
     assert not log.summarize_weights().missing_workers and not log.ledger.extension_rounds
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the last steps repay too little")
-def test_an_early_best_version_gets_the_weight_of_a_worker_that_was_absent_then():
-    log = JobLog(30, 640, has_row_owners=True, validation_rounds=20)
+@pytest.mark.parametrize(("start", "tolerance", "max_step_count"), [(140, 0, 200), (170, 600, 250)])
+def test_an_early_best_version_gets_the_weight_of_a_worker_that_was_absent_then(
+    start, tolerance, max_step_count
+):
+    options = {"validation_rounds": 20, "validation_tolerance": tolerance}
+    log = JobLog(30, 640, has_row_owners=True, **options)
     while (plan := log.plan).needs_gradients:
-        absent = [7] * (140 <= plan.round < 200)
+        absent = [7] * (start <= plan.round < 200)
         losses = {item.index: abs(item.model.step_count - 200) for item in log.ledger.snapshots}
         validation = Validation(
             abs(log.ledger.model.step_count - 200), losses.get(plan.reference_index)
         )
         log.append_round(absent, validations={i: validation for i in range(30) if i not in absent})
     assert not log.summarize_weights().missing_workers
+    assert 200 <= log.ledger.model.step_count <= max_step_count
 
 
 @pytest.mark.parametrize(("clip_factor", "is_clipped"), [(0.8, False), (0.5, True)])
@@ -149,6 +153,15 @@ def create_churn(worker_count, rounds, seed):
     return [np.flatnonzero(row).tolist() for row in is_absent]
 
 
+def find_late_workers(log):
+    """Return those that the last 40 steps lack, or the last quarter with 0.3% of the job's rate."""
+    steps = log.list_steps()
+    is_absent = ~np.array([unpack_mask(s.contributors, log.membership.index_count) for s in steps])
+    rates = np.array([step.rate for step in steps])
+    missed = (rates * (rates < 0.25)) @ is_absent / (log.settings.rounds / 2)
+    return set(np.flatnonzero((missed > 0.003) | is_absent[-40:].any(axis=0)).tolist())
+
+
 @pytest.mark.parametrize("worker_count", [30, 90])
 def test_a_custom_model_keeps_its_shares_and_its_goodput_under_churn(worker_count):
     round_count = 0
@@ -159,23 +172,55 @@ def test_a_custom_model_keeps_its_shares_and_its_goodput_under_churn(worker_coun
         )
         while log.plan.needs_gradients:
             log.append_round(absent := absences[log.plan.round])
-        late_workers = set().union(*absences[log.plan.round - 40 : log.plan.round])
-        assert set(log.summarize_weights().missing_workers) <= late_workers
+        assert set(log.summarize_weights().missing_workers) <= find_late_workers(log)
         assert np.delete(log.compute_shares(), absent).min() >= 0.98
         round_count += log.plan.round
     assert 3 * 1200 / round_count >= 0.95
 
 
-@pytest.mark.parametrize("worker_count", [30, 900])
-def test_steady_churn_repeats_little_and_names_only_workers_that_the_last_steps_lack(worker_count):
-    log, down_count, absences = JobLog(worker_count, has_row_owners=True), worker_count // 15, []
+@pytest.mark.parametrize("has_row_owners", [False, True])
+@pytest.mark.parametrize(("worker_count", "rounds"), [(30, 200), (30, 1000), (900, 1000)])
+def test_steady_churn_repeats_little_and_names_only_workers_that_the_last_steps_lack(
+    worker_count, rounds, has_row_owners
+):
+    log, absences = JobLog(worker_count, rounds, has_row_owners=has_row_owners), []
+    down_count = worker_count // 15
     while log.plan.needs_gradients:
-        offset = log.plan.round * down_count // 70
+        offset = log.plan.round * down_count * 100 // (7 * rounds)
         absences.append({(offset + index) % worker_count for index in range(down_count)})
         log.append_round(absences[-1])
     missing_workers = set(log.summarize_weights().missing_workers)
-    assert set().union(*absences[-10:-1]) <= missing_workers <= set().union(*absences[-40:])
-    assert 1000 / log.plan.round >= 0.95
+    if has_row_owners:
+        assert absences[-2] & absences[-1] <= missing_workers <= absences[-2] | absences[-1]
+    else:
+        assert set().union(*absences[-10:-1]) <= missing_workers <= find_late_workers(log)
+    # A strict job repairs the first absence, which takes 7% of the rounds.
+    assert rounds / log.plan.round >= (0.95 if has_row_owners else 0.93)
+
+
+@pytest.mark.parametrize(
+    ("indexes", "max_repair_ratio", "is_repaired"),
+    [([7], None, False), ([7], 1.0, True), (range(7, 17), None, True), (range(7, 17), 0.1, False)],
+)
+def test_under_churn_a_long_repair_needs_enough_weight_or_the_operators_ratio(
+    indexes, max_repair_ratio, is_repaired
+):
+    log = JobLog(200, has_row_owners=True, max_repair_ratio=max_repair_ratio)
+    for index in range(3):
+        log.append_rounds(1, [index])
+    log.append_rounds(700, indexes)
+    assert log.finish_job().missing_workers == (() if is_repaired else tuple(indexes))
+    assert is_repaired or log.ledger.extension_rounds <= 1000 * (max_repair_ratio or 0)
+
+
+def test_earlier_churn_does_not_prevent_the_restore_of_a_custom_models_late_absence():
+    log = JobLog(30)
+    for index in range(3):
+        log.append_rounds(1, [index])
+    log.append_rounds(850)
+    log.append_rounds(90, [7])
+    assert not log.finish_job().missing_workers
+    assert (count_restores(log), log.ledger.extension_rounds) == (1, 90)
 
 
 def test_one_extension_serves_later_absences_too():
@@ -272,8 +317,10 @@ def test_the_expected_rounds_include_the_repair_of_an_absent_worker():
     assert 680 < log.ledger.remaining_rounds <= 700
 
 
-@pytest.mark.parametrize(("compute_seconds", "expected_mask"), [(0.1, 0b10), (3.0, 0)])
-def test_the_end_awaits_only_a_worker_that_may_be_restarting(compute_seconds, expected_mask):
+@pytest.mark.parametrize(("compute_seconds", "expected_mask"), [(0.1, 0b111111), (3.0, 0)])
+def test_the_end_awaits_a_restore_only_for_a_worker_that_may_be_restarting(
+    compute_seconds, expected_mask
+):
     log = JobLog(rounds=100)
     assert log.plan.required_mask == 0b111111
     log.append_rounds(90)

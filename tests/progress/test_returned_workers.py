@@ -6,9 +6,12 @@ import pytest
 from tests.progress.logs import JobLog
 from tests.progress.test_ledger import create_churn
 
+NAMES_LATE_RETURNS = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="an unknown model may have forgotten a late worker"
+)
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a late return gets no repair")
-@pytest.mark.parametrize("has_row_owners", [False, True])
+
+@pytest.mark.parametrize("has_row_owners", [pytest.param(False, marks=NAMES_LATE_RETURNS), True])
 def test_churn_names_only_workers_that_the_last_step_lacks(has_row_owners):
     for seed in range(5):
         log, absences = JobLog(30, 400, has_row_owners=has_row_owners), create_churn(30, 400, seed)
@@ -17,7 +20,6 @@ def test_churn_names_only_workers_that_the_last_step_lacks(has_row_owners):
         assert set(log.summarize_weights().missing_workers) <= set(absent)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the repairs are at their bound")
 def test_thirty_short_absences_among_six_workers_name_nobody():
     for seed in range(10):
         generator, is_absent = np.random.default_rng(seed), np.zeros((300, 6), bool)
@@ -30,7 +32,6 @@ def test_thirty_short_absences_among_six_workers_name_nobody():
         assert not log.finish_job().missing_workers
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it counts as in a crash loop")
 def test_a_worker_that_keeps_failing_until_the_last_steps_has_its_weight():
     log = JobLog(6, 300)
     while log.plan.position < 290:

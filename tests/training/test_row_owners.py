@@ -49,3 +49,16 @@ def test_an_absence_changes_only_the_owned_rows(tmp_path, kind):
     expected_table = trainer.layout.split_vector(updates[0])[trainer.table_names[0]]
     expected_table[np.frombuffer(manifest.owned_buckets[0], "<i4")] = 0
     np.testing.assert_allclose(*updates, atol=1e-6)
+
+
+@pytest.mark.parametrize(
+    ("scales", "is_protected"), [((1, 1, 1.5), True), ((0, 0, 1), False), ((1, 0, 1), True)]
+)
+def test_a_numeric_input_of_one_shard_has_no_protection(tmp_path, scales, is_protected):
+    values = np.random.default_rng(0).normal(size=2000)
+    for index, scale in enumerate(scales):
+        table = pa.table({"amount": scale * values, "label": np.arange(2000) % (5 + index) == 0})
+        pq.write_table(table, tmp_path / f"shard-{index}.parquet")
+    (tmp_path / "job.toml").write_text('data.shards = "shard-*"\ntraining.max_repair_ratio = 0.5')
+    settings = check_job(tmp_path / "job.toml").manifest.create_protocol_settings()
+    assert (settings.has_row_owners, settings.max_repair_ratio) == (is_protected, 0.5)

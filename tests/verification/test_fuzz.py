@@ -15,12 +15,6 @@ from gradmesh.verification.fuzz.weights import find_result
 from tests.protocol.cluster import assert_equal_weights, create_simulator, run_simulator
 from tests.verification.stored_cases import check_stored_case, list_case_names
 
-FAILURE_REASONS = {
-    "3100138": "after a restore, an unnamed worker has 5% less weight than the others",
-    "recovery-6100022": "faults leave a job of 20 rounds further from the optimum",
-    "recovery-6100043": "a repayment beside another worker's absence leaves an unnamed deficit",
-}
-
 
 @pytest.mark.parametrize("seed", [*range(1, 5), 1_000_025, 1_000_067, 1_000_169, 1_000_499])
 def test_seed_passes(seed):
@@ -35,9 +29,7 @@ def test_seed_with_the_paths_of_large_models_passes(seed):
 
 
 @pytest.mark.parametrize("name", list_case_names())
-def test_stored_case_passes(request, name):
-    if reason := FAILURE_REASONS.get(name):
-        request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
+def test_stored_case_passes(name):
     report = check_stored_case(name)
     assert report.passed, str(report)
 

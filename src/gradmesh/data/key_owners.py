@@ -11,7 +11,7 @@ from gradmesh.data.frequencies import list_bucket_counts
 from gradmesh.data.statistics import ShardStatistics
 
 # The owner has at least this part of a bucket's weight in the objective.
-_MIN_OWNED_FRACTION = 0.8
+MIN_OWNED_FRACTION = 0.8
 
 
 def find_owned_buckets(
@@ -36,7 +36,7 @@ def find_owned_buckets(
                 weights[bucket][index] += row_weight * count
         for bucket, by_shard in sorted(weights.items()):
             owner = max(by_shard, key=by_shard.__getitem__)
-            if by_shard[owner] >= _MIN_OWNED_FRACTION * (base_weight + sum(by_shard.values())):
+            if by_shard[owner] >= MIN_OWNED_FRACTION * (base_weight + sum(by_shard.values())):
                 owned_buckets[owner].append(offset + bucket)
         offset += feature.bucket_count
     return tuple(np.array(buckets, "<i4").tobytes() for buckets in owned_buckets)

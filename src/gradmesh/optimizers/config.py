@@ -49,6 +49,8 @@ class TrainingConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
         early_stopping: Whether the validation loss ends the job, with `rounds` as the limit. It
             defaults to whether the job file omits `rounds`.
         validation_fraction: The fraction of each shard that is never trained on.
+        max_repair_ratio: The most rounds that repairs of absences add, as a multiple of `rounds`.
+            None selects 2, or 0.05 under churn for a repair that gains little.
         width_scaling: Whether the rate is divided by the square root of the model's width, and
             for tables by the fourth root. A table with one value a key then follows the square of
             the schedule. The default rate of "soap" has it.
@@ -73,6 +75,7 @@ class TrainingConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
     sampling_variance: _Fraction = 0.0
     weight_decay: NonNegativeFloat = 0.01
     seed: Annotated[int, Meta(ge=0)] = 0
+    max_repair_ratio: Annotated[float, Meta(ge=0, le=2)] | None = None
     width_scaling: bool = False
     early_stopping: bool = False
     validation_fraction: Annotated[float, Meta(ge=0, le=0.5)] = 0.0

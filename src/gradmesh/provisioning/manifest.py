@@ -45,6 +45,7 @@ class Manifest(Struct, frozen=True, kw_only=True):
         row_digests: See `compute_row_digest`. Manifests of 0.4.0 and earlier have none.
         loss_scale: The ratio of a custom model's validation loss to the log loss.
         owned_buckets: The result of `find_owned_buckets`, for a built-in model.
+        has_private_inputs: Whether a numeric input varies mostly in one shard. It has no owner.
         has_buffers: Whether the model is a PyTorch module with floating-point buffers.
         row_identity: It selects the validation rows. Manifests of 0.5.0 and earlier have none.
         fixed_keys: The keys whose change a factory's own optimizer or scheduler would not follow.
@@ -70,6 +71,7 @@ class Manifest(Struct, frozen=True, kw_only=True):
     row_digests: tuple[str, ...] = ()
     loss_scale: float = 1.0
     owned_buckets: tuple[bytes, ...] = ()
+    has_private_inputs: bool = False
     has_buffers: bool = False
     row_identity: RowIdentity | None = None
     fixed_keys: tuple[str, ...] = ()
@@ -81,7 +83,7 @@ class Manifest(Struct, frozen=True, kw_only=True):
             self.job.create_protocol_settings(),
             runs_all_rounds=self.runs_all_rounds,
             tensors=self.tensors,
-            has_row_owners=bool(self.owned_buckets),
+            has_row_owners=bool(self.owned_buckets) and not self.has_private_inputs,
             owned_rows=self.owned_buckets,
             tracking=self._resolve_tracking(),
             validation_tolerance=self._compute_validation_tolerance(),

@@ -14,6 +14,7 @@ from numpy.typing import NDArray
 
 from gradmesh.data.distribution import compute_bin_centers
 from gradmesh.data.encoding import TIMESTAMP_PERIODS_SECONDS, NumericFeature
+from gradmesh.data.key_owners import MIN_OWNED_FRACTION
 from gradmesh.data.profiling import ColumnStatistics
 from gradmesh.data.statistics import ShardStatistics, merge_frequencies
 from gradmesh.protocol import Member, TensorProfile
@@ -29,6 +30,8 @@ _NOISY_POSITIVE_COUNT = 100
 _RIDGE_PENALTY = 0.3
 # The tensors of the built-in models whose first rows belong to the numeric inputs.
 _INPUT_TENSOR_NAMES = ("numeric.weight", "layers.0.weight")
+# An input with less variance, such as a rare flag, hardly affects its shard's loss.
+_MIN_PRIVATE_VARIANCE = 0.1
 
 
 class _Features(NamedTuple):
@@ -47,7 +50,9 @@ def add_profiles(
     weights = np.array([manifest.compute_objective_weight(shards[i].row_count) for i in indexes])
     moments = np.array([(f.means, f.moments) for f in features]).T @ weights / weights.sum()
     rounded = tuple((_round_value(mean), _round_value(square)) for mean, square in moments)
-    manifest = replace(manifest, input_moments=rounded)
+    manifest = replace(
+        manifest, input_moments=rounded, has_private_inputs=_has_private_inputs(features, weights)
+    )
     members = list(manifest.members)
     for index, shard_features in zip(indexes, features, strict=True):
         members[index] = _describe_member(manifest, members[index], shards[index], shard_features)
@@ -89,6 +94,12 @@ def _describe_tensor(manifest: Manifest, tensor: TensorSpec) -> TensorProfile:
         return profile
     rows = tuple((row, f + _compute_offset(manifest)) for row, f in frequencies.items())
     return replace(profile, row_frequencies=rows)
+
+
+def _has_private_inputs(shards: list[_Features], weights: NDArray[np.float64]) -> bool:
+    variances = np.array([shard.moments - shard.means**2 for shard in shards])
+    is_owned = weights[:, None] * variances >= MIN_OWNED_FRACTION * (weights @ variances)
+    return len(shards) > 1 and bool((is_owned & (variances > _MIN_PRIVATE_VARIANCE)).any())
 
 
 def _round_value(value: float) -> float:

@@ -22,6 +22,8 @@ from gradmesh.protocol.wire.settings import ProtocolSettings
 from gradmesh.protocol.wire.status import LIMITED_WEIGHT
 
 WEIGHT_TOLERANCE = 1 - LIMITED_WEIGHT
+# A repair aims at this, so that it is not soon needed again.
+TARGET_TOLERANCE = WEIGHT_TOLERANCE / 2
 # Near convergence, an adaptive optimizer follows the latest rounds however small its rate is.
 RECENT_DISCOUNT = 0.1
 # A step is part of an outage if it lacks more than this fraction of the objective's weight.
@@ -29,6 +31,8 @@ OUTAGE_FRACTION = 0.1
 # The part of the rate that a worker may miss, if it repays that. An adaptive optimizer normalizes a
 # repayment again on the parameters that only one shard trains.
 MAX_MISSED_FRACTION = 0.5
+# Under churn, this part of an absence counts in a model that may shrink a worker's own parameters.
+_UNPROTECTED_ERROR = 1 / 8
 # The time constant of `deficit` is this part of the job at the peak learning rate.
 _MEMORY_FRACTION = 0.01
 
@@ -43,6 +47,7 @@ ACCOUNT_TYPE = np.dtype(
         ("missed_count", "<i8"),  # The steps that it has missed.
         ("missed_rate", "<f8"),  # The sum of their rates.
         ("deficit", "<f8"),  # Discounted in proportion to the learning rate.
+        ("unprotected_deficit", "<f8"),  # As `deficit`, for all absences from such a model.
         ("recent_deficit", "<f8"),  # Discounted by `RECENT_DISCOUNT` in each step.
         ("initial_deficit", "<f8"),  # As `deficit`, for the steps before it was expected.
         ("average_deficit", "<f8"),  # Its absence from the moving average of a continuous job.
@@ -91,6 +96,10 @@ class ModelProgress(Struct, frozen=True, array_like=True):
         """The rate that a factor of 1 stands for, as far as the steps so far show."""
         return self.scheduled_rate / self.scheduled_factor if self.scheduled_rate else 1.0
 
+    def find_debtors(self) -> Flags:
+        is_debtor: Flags = self.accounts["debt"] > WEIGHT_TOLERANCE * self.share
+        return is_debtor
+
     def copy_accounts(self, row_count: int = 0) -> Table:
         return copy_table(self.account_bytes, ACCOUNT_TYPE, row_count)
 
@@ -131,6 +140,7 @@ def record_step(
     settings: ProtocolSettings,
     *,
     is_strict: bool,
+    ignores_late_returns: bool,
 ) -> ModelProgress:
     accounts, (is_contributing, is_absent, step_counts) = model.copy_accounts(), participation
     rate, factor = round_sum.rate, compute_factor(settings, model.position)
@@ -151,8 +161,8 @@ def record_step(
     discount /= round_sum.weight * mean_share
     recent_discount = max(RECENT_DISCOUNT, discount)
     _discount_values(accounts["clipped_weight"], discount)
-    _discount_values(accounts["deficit"], factor / memory)
-    _discount_values(accounts["initial_deficit"], factor / memory)
+    for name in ("deficit", "unprotected_deficit", "initial_deficit"):
+        _discount_values(accounts[name], factor / memory)
     _discount_values(accounts["recent_deficit"], recent_discount)
     for index, clip_factor in clip_factors.items():
         accounts["clipped_weight"][index] += discount * (1 - clip_factor)
@@ -167,7 +177,10 @@ def record_step(
         accounts["missed_count"] += is_absent
         accounts["missed_rate"] += rate * is_absent
         accounts["deficit"] += factor / memory * (1.0 if is_strict else error) * is_absent
-        accounts["recent_deficit"] += recent_discount * is_absent
+        if not settings.has_row_owners:
+            accounts["unprotected_deficit"] += factor / memory * _UNPROTECTED_ERROR * is_absent
+        recent_error = error if ignores_late_returns else 1.0
+        accounts["recent_deficit"] += recent_discount * recent_error * is_absent
     return ModelProgress(
         accounts.tobytes(),
         position=model.position + 1,

@@ -22,6 +22,9 @@ from gradmesh.protocol.wire.plans import PlannedCheckpoint, RoundPlan
 from gradmesh.protocol.wire.settings import Overrides, ProtocolSettings
 from gradmesh.protocol.wire.signatures import decode_statement
 
+# After this many separate departures, a job expects further ones.
+_MIN_CHURN_COUNT = 3
+
 
 class Ledger(Struct, kw_only=True, dict=True):
     """The state after one entry. Only `advance_ledger` assigns to it, before it returns it.
@@ -39,7 +42,9 @@ class Ledger(Struct, kw_only=True, dict=True):
         stripe_count: The size of the log since then.
         departure_count: The checkpoints that departures have caused, less those that the log's
             growth has allowed since.
-        churn_count: The steps at which a few members have begun their first absence.
+        churn_count: The steps at which members have left. Without row owners, only the first
+            absences of a few members count.
+        overlap_count: Those at which a few members have left, since a step had all of them.
         is_strict: Whether a worker needs its missed steps too, and not only their share.
         contributors: Those of the entry, if it is a step.
         has_result: Whether the model is final, certified or not.
@@ -69,6 +74,7 @@ class Ledger(Struct, kw_only=True, dict=True):
     stripe_count: int = 0
     departure_count: int = 0
     churn_count: int = 0
+    overlap_count: int = 0
     contributors: bytes = b""
     required: bytes = b""
     weight_factors: dict[int, float] = {}
@@ -81,6 +87,19 @@ class Ledger(Struct, kw_only=True, dict=True):
     @property
     def workers(self) -> Table:
         return np.frombuffer(self.worker_bytes, WORKER_TYPE)
+
+    @property
+    def has_churn(self) -> bool:
+        return self.churn_count >= _MIN_CHURN_COUNT
+
+    @property
+    def has_steady_churn(self) -> bool:
+        """Whether some member has always just returned, so that no repair of that would end."""
+        return min(self.churn_count, self.overlap_count) >= _MIN_CHURN_COUNT
+
+    def ignores_late_returns(self, settings: ProtocolSettings) -> bool:
+        """A model with row owners does not forget a worker. Under churn, the job relies on that."""
+        return settings.has_row_owners and self.has_churn
 
     @property
     def model_position(self) -> int:

@@ -7,12 +7,18 @@ workers at once. journal/absence-rules.md compares the alternatives.
 from collections.abc import Iterator, Sequence
 from itertools import zip_longest
 
+import numpy as np
+from numpy.typing import NDArray
+
 from gradmesh.protocol.progress.accounts import (
     MAX_MISSED_FRACTION,
+    OUTAGE_FRACTION,
     RECENT_DISCOUNT,
+    TARGET_TOLERANCE,
     WEIGHT_TOLERANCE,
     ModelProgress,
     find_decay_position,
+    sum_weights,
 )
 from gradmesh.protocol.progress.ledger import Ledger
 from gradmesh.protocol.progress.participation import find_reliable_workers, is_small_job
@@ -26,14 +32,16 @@ from gradmesh.protocol.progress.schedule import (
 from gradmesh.protocol.progress.tables import Flags, Table
 from gradmesh.protocol.wire.settings import ProtocolSettings
 
-# An extension aims at this, so that it is not soon needed again.
-_TARGET_TOLERANCE = WEIGHT_TOLERANCE / 2
 # All repairs together add at most this multiple of the job's rounds.
-_MAX_REPAIR_RATIO = 2
-# From this `Ledger.churn_count` on, a large job expects new absences to spoil every repair.
-_MIN_CHURN_COUNT = 3
+_MAX_REPAIR_RATIO = 2.0
+# Under churn, repairs that gain little add at most this part of them.
+_MINOR_REPAIR_RATIO = 0.05
+# One extension adds at most this many steps for `recent_deficit`.
+_MAX_SETTLING_STEPS = 20
 # A model that forgets slowly overweights a worker that repays more of the remaining rate than this.
 _MAX_EXTENDED_FRACTION = 0.25
+# Early stopping may select a version before a debt above this part of a share is repaid.
+_MAX_VALIDATED_DEBT = 0.2
 # A user's schedule may decay far sooner than a linear one, so a small job expects this part of it.
 _UNKNOWN_SCHEDULE_FRACTION = 0.1
 # The first gradients dominate an optimizer's moments, and so outweigh their own steps.
@@ -42,7 +50,7 @@ _FIRST_STEP_FACTOR = 3.0
 
 def is_strict_job(ledger: Ledger, settings: ProtocolSettings) -> bool:
     """An unknown model may forget an absent worker, or normalize its repayment again."""
-    return not settings.has_row_owners and ledger.churn_count < _MIN_CHURN_COUNT
+    return not settings.has_row_owners and not ledger.has_churn
 
 
 class RepairPlanner:
@@ -64,34 +72,36 @@ class RepairPlanner:
         self._is_small_job = is_small_job(workers)
         self._needs_restores = self._is_small_job and ledger.is_strict
         self._is_last_round = self._model.position == settings.rounds
-        self.is_claimant = is_present & find_reliable_workers(workers, ledger.round, settings)
-        limit = _MAX_REPAIR_RATIO * settings.rounds
+        self._repayment = RepaymentPlanner(ledger, workers, settings)
+        ratio, minor_ratio = _MAX_REPAIR_RATIO, _MINOR_REPAIR_RATIO
+        if settings.max_repair_ratio is not None:
+            ratio = minor_ratio = settings.max_repair_ratio
+        limit = int(ratio * settings.rounds)
         if not self._needs_restores:
             # Until the end, the absence of a worker that may still return is reserved for it.
             is_counted = workers["is_member"] if self._is_last_round else self._is_present
             limit = min(limit, int(workers["missed_count"].max(initial=0, where=is_counted)))
         self._max_rounds = limit - ledger.repair_rounds
-        # Under churn, some worker has always just returned, so those repairs would not end.
-        settling_rounds = settings.rounds - find_decay_position(0, 1 / WEIGHT_TOLERANCE, settings)
-        self._repairs_late_returns = (
-            ledger.churn_count < _MIN_CHURN_COUNT
-            or ledger.repair_rounds + settling_rounds <= count_last_part_rounds(settings)
-            or not (workers["is_member"] & workers["is_expected"] & ~is_present).any()
-        )
-        self._repayment = RepaymentPlanner(
-            ledger.model, workers, settings, is_strict=ledger.is_strict
-        )
+        self._max_minor_rounds = max(0, int(minor_ratio * settings.rounds) - ledger.repair_rounds)
+        if ledger.has_churn:
+            is_present = is_present & ~self._find_costly_workers()
+        self._is_candidate = is_present & workers["is_member"] & workers["is_expected"]
+        self.is_claimant: Flags = self._is_candidate
+        if ledger.is_strict or not self._is_small_job:
+            self.is_claimant = is_present & find_reliable_workers(workers, ledger.round, settings)
 
     def plan_repair(self, restore_points: Sequence[Snapshot]) -> tuple[Snapshot | None, int]:
         """Return the checkpoint to restore, or None for an extension, and the added rounds."""
         snapshot, round_count = self._select_repair(restore_points, self.is_claimant)
+        # Some worker has always just returned, so repairs of the last steps would not end.
+        if self._ledger.has_steady_churn and not self._has_major_need():
+            return (snapshot, round_count) if round_count <= self._max_minor_rounds else (None, 0)
         if round_count or not self._is_last_round:
             return snapshot, round_count
-        # A worker that keeps failing would miss a long repair too.
-        is_claimant = self._is_present & self._workers["is_expected"]
-        snapshot, round_count = self._select_repair(restore_points, is_claimant)
+        # A worker that keeps failing would miss a long repair too, but a small job cannot spare it.
+        snapshot, round_count = self._select_repair(restore_points, self._is_candidate)
         is_short = round_count <= count_last_part_rounds(self._settings)
-        return (snapshot, round_count) if is_short else (None, 0)
+        return (snapshot, round_count) if is_short or self._is_small_job else (None, 0)
 
     def find_required_workers(self) -> Flags:
         """Select those that one missed step would name, with no round left for its repair."""
@@ -102,10 +112,16 @@ class RepairPlanner:
         return is_required & self.is_claimant & (is_final and self._max_rounds <= 0)
 
     def count_extension_rounds(self, is_claimant: Flags) -> int:
-        position = self._model.position
-        if self._max_rounds <= 0 or self._find_position(is_claimant, WEIGHT_TOLERANCE) >= position:
-            return 0
-        return min(self._max_rounds, position - self._find_position(is_claimant, _TARGET_TOLERANCE))
+        """For `recent_deficit`, extend only at the end and in parts, so that the rate stays low.
+
+        A higher rate would amplify a momentum that still lacks the worker.
+        """
+        position, max_step_count = self._model.position, self._is_last_round * _MAX_SETTLING_STEPS
+        limit, target = (
+            self._find_position(is_claimant, tolerance, max_step_count)
+            for tolerance in (WEIGHT_TOLERANCE, TARGET_TOLERANCE)
+        )
+        return max(0, min(self._max_rounds, position - target)) if limit < position else 0
 
     def select_restore_points(
         self, snapshots: Sequence[Snapshot], is_claimant: Flags
@@ -134,47 +150,83 @@ class RepairPlanner:
         return None, self.count_extension_rounds(is_claimant)
 
     def _is_restore_needed(self, saved: ModelProgress, is_claimant: Flags) -> bool:
-        settings, model = self._settings, self._model
+        ledger, settings, model = self._ledger, self._settings, self._model
         step_count = model.step_count - saved.step_count
         # With early stopping, no later step is certain to count.
-        if self._is_small_job and settings.validation_rounds:
-            return True
+        if settings.validation_rounds:
+            debt = model.accounts["debt"][is_claimant].max()
+            if self._is_small_job or debt > _MAX_VALIDATED_DEBT * model.share:
+                return True
         if self._ledger.is_strict:
             missed_rates = model.accounts["missed_rate"] - saved.accounts["missed_rate"]
             missed_factor = missed_rates[is_claimant].max() / model.peak_rate
             first_step_factor = _FIRST_STEP_FACTOR * step_count / (saved.step_count + 1)
             fraction = _MAX_EXTENDED_FRACTION
             if self._is_small_job:
-                fraction = _TARGET_TOLERANCE * (
+                fraction = TARGET_TOLERANCE * (
                     1 if settings.rate_factors else _UNKNOWN_SCHEDULE_FRACTION
                 )
             tolerated_factor = fraction * sum_remaining_factors(settings, saved.position)
             if max(missed_factor, first_step_factor) > tolerated_factor:
                 return True
-        extension_count = model.position - self._find_position(is_claimant, WEIGHT_TOLERANCE)
-        # Only an extension also gives later absences the steps that a strict job needs.
-        is_extension_preferred = self._ledger.is_strict and not self._is_small_job
+        # To repair every such deficit would cost a tenth of a job with churn.
+        ratio = model.accounts["unprotected_deficit"][is_claimant].max() / WEIGHT_TOLERANCE
+        is_isolated = (
+            np.count_nonzero(model.accounts["missed_count"] - saved.accounts["missed_count"]) == 1
+        )
+        if is_isolated and find_decay_position(ratio, 0, settings) < model.position:
+            return True
+        position = self._find_position(is_claimant, WEIGHT_TOLERANCE, settings.rounds)
+        extension_count = model.position - position
+        # Only an extension also serves later absences, from the same limited rounds.
+        is_extension_preferred = ledger.has_churn or (ledger.is_strict and not self._is_small_job)
         return extension_count >= step_count * (2 if is_extension_preferred else 0.5)
 
-    def _find_position(self, is_claimant: Flags, tolerance: float) -> int:
+    def _find_costly_workers(self) -> Flags:
+        """Select those that need more than a minor repair, if they have little weight together."""
+        workers, position = self._workers, max(0, self._model.position - self._max_minor_rounds)
+        available = sum_remaining_factors(self._settings, position)
+        is_costly: Flags = self._is_present & (
+            self._compute_factor_sums(WEIGHT_TOLERANCE) > available
+        )
+        max_weight = WEIGHT_TOLERANCE * sum_weights(workers, workers["is_member"])
+        is_costly &= sum_weights(workers, is_costly) < max_weight
+        return is_costly
+
+    def _compute_factor_sums(self, tolerance: float) -> NDArray[np.float64]:
+        """Return the sum of the schedule's factors that each worker needs for its weight."""
+        model, excused = self._model, (not self._ledger.is_strict) * MAX_MISSED_FRACTION
+        unscheduled = sum_remaining_factors(self._settings, model.max_position)
+        excess = (model.accounts["missed_rate"] - model.extension_rate) / model.peak_rate
+        excess -= (tolerance + excused) * (model.scheduled_factor + unscheduled)
+        debt_sums = self._repayment.compute_factor_sums(tolerance)
+        debt_sums += self._repayment.unused_factor_sum * (debt_sums > 0)
+        factor_sums: NDArray[np.float64] = np.maximum(
+            debt_sums, (excess + unscheduled) * (excess > 0)
+        )
+        return factor_sums
+
+    def _find_position(self, is_claimant: Flags, tolerance: float, max_step_count: int) -> int:
         """Return the last position from which the schedule brings all within `tolerance`."""
-        settings, model, accounts = self._settings, self._model, self._model.accounts
+        settings, accounts = self._settings, self._model.accounts
         # A deficit only decays, so only a strict job pays for a margin.
         max_deficit = tolerance if self._ledger.is_strict else WEIGHT_TOLERANCE
-        deficit, recent_deficit = (
-            accounts[name].max(initial=0, where=is_claimant) / max_deficit
-            for name in ("deficit", "recent_deficit")
+        deficits = np.array([accounts["deficit"], accounts["recent_deficit"]])
+        deficits = deficits.max(axis=1, initial=0, where=is_claimant)
+        ratio, recent_ratio = (deficits / max_deficit * (deficits > WEIGHT_TOLERANCE)).tolist()
+        factor_sum = self._compute_factor_sums(tolerance).max(initial=0, where=is_claimant)
+        return min(
+            find_position(settings, factor_sum) if factor_sum > 0 else settings.rounds,
+            find_decay_position(ratio, 0, settings),
+            max(find_decay_position(0, recent_ratio, settings), settings.rounds - max_step_count),
         )
-        recent_deficit *= self._repairs_late_returns
-        position = min(
-            self._repayment.find_position(is_claimant, tolerance),
-            find_decay_position(deficit, recent_deficit, settings),
-        )
-        unscheduled = sum_remaining_factors(settings, model.max_position)
-        total = model.scheduled_factor + unscheduled
-        missed_rate = accounts["missed_rate"].max(initial=0, where=is_claimant)
-        excess = (missed_rate - model.extension_rate) / model.peak_rate
-        excess -= (tolerance + (not self._ledger.is_strict) * MAX_MISSED_FRACTION) * total
-        return (
-            min(position, find_position(settings, excess + unscheduled)) if excess > 0 else position
-        )
+
+    def _has_major_need(self) -> bool:
+        """Return whether a claimant would lack over 10%, or the claimants have had an outage."""
+        model, workers, is_claimant = self._model, self._workers, self.is_claimant
+        available = sum_remaining_factors(self._settings, model.position)
+        available = max(available, self._repayment.unused_factor_sum)
+        if (self._compute_factor_sums(OUTAGE_FRACTION)[is_claimant] > available).any():
+            return True
+        weight = sum_weights(workers, is_claimant & (model.accounts["deficit"] > WEIGHT_TOLERANCE))
+        return weight > OUTAGE_FRACTION * sum_weights(workers, workers["is_member"])

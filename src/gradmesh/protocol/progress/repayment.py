@@ -7,22 +7,24 @@ from numpy.typing import NDArray
 
 from gradmesh.protocol.progress.accounts import (
     OUTAGE_FRACTION,
+    TARGET_TOLERANCE,
     WEIGHT_TOLERANCE,
-    ModelProgress,
     find_decay_position,
     sum_weights,
 )
+from gradmesh.protocol.progress.ledger import Ledger
 from gradmesh.protocol.progress.schedule import (
     compute_factor,
-    find_position,
     is_last_part,
     sum_remaining_factors,
 )
-from gradmesh.protocol.progress.tables import Flags, Table
+from gradmesh.protocol.progress.tables import Table
 from gradmesh.protocol.wire.settings import MAX_WEIGHT_FACTOR, ProtocolSettings
 
 # A surplus is a multiple of this, so that a repayment ends and few workers repay at a time.
 _SURPLUS_UNIT = 0.25
+# This part of a share is not repaid. In a long job, every entry would list hundreds of factors.
+_NEGLIGIBLE_DEBT = 5e-4
 # A surplus would repay the debt this many times in the remaining steps. So it falls with the rate
 # that remains, and the last steps have the objective's weights.
 _REPAYMENT_MARGIN = 2
@@ -33,11 +35,13 @@ class RepaymentPlanner:
 
     One above 1 must shift a step less than an outage does, as must all together in the last part.
     They end early enough for a model that converges quickly to return to the objective's optimum.
+
+    Attributes:
+        unused_factor_sum: The sum of the schedule's factors after that.
     """
 
-    def __init__(
-        self, model: ModelProgress, workers: Table, settings: ProtocolSettings, *, is_strict: bool
-    ) -> None:
+    def __init__(self, ledger: Ledger, workers: Table, settings: ProtocolSettings) -> None:
+        model = ledger.model
         self._model, self._settings, self._is_member = model, settings, workers["is_member"]
         self._is_present = (
             self._is_member & workers["is_expected"] & (model.accounts["absent_count"] == 0)
@@ -48,20 +52,25 @@ class RepaymentPlanner:
         self._debts: NDArray[np.float64] = model.accounts["debt"] / self._unit
         self._fractions = np.maximum(workers["objective_weight"] / weight, 1e-9)
         self._max_surpluses = (OUTAGE_FRACTION / self._fractions).clip(1, MAX_WEIGHT_FACTOR - 1)
-        ratio = 1 / WEIGHT_TOLERANCE
-        self._end_position = find_decay_position(is_strict * ratio, ratio, settings)
+        self._has_late_repayments = ledger.ignores_late_returns(settings)
+        ratio = 0 if self._has_late_repayments else 1 / WEIGHT_TOLERANCE
+        self._end_position = find_decay_position(ledger.is_strict * ratio, ratio, settings)
+        self.unused_factor_sum = sum_remaining_factors(settings, self._end_position)
 
     def plan_factors(self) -> dict[int, float]:
         """Return `RoundPlan.weight_factors`."""
         position, settings = self._model.position, self._settings
         if position >= self._end_position or not (factor := compute_factor(settings, position)):
             return {}
-        remaining = sum_remaining_factors(settings, position)
-        remaining -= sum_remaining_factors(settings, self._end_position)
+        remaining = sum_remaining_factors(settings, position) - self.unused_factor_sum
         # With early stopping, any version may become the result.
         remaining = min(remaining, factor * settings.validation_rounds or remaining)
-        debts = self._debts * self._is_member / _SURPLUS_UNIT
-        counts = np.ceil(_REPAYMENT_MARGIN * debts / max(remaining, factor))
+        debts = self._debts - _NEGLIGIBLE_DEBT * self._model.share / self._unit
+        debts = debts.clip(0) * self._is_member / _SURPLUS_UNIT
+        # A large factor in the last steps overfits rare keys, so it repays only what it must.
+        total = self._model.share / self._unit + remaining
+        excused = self._has_late_repayments * TARGET_TOLERANCE * total / _SURPLUS_UNIT
+        counts = np.ceil(_REPAYMENT_MARGIN * (debts - excused) / max(remaining, factor)).clip(1)
         surpluses = _SURPLUS_UNIT * np.minimum(counts, debts // factor)
         surpluses = np.minimum(surpluses, self._max_surpluses)
         if is_last_part(settings, position):
@@ -70,15 +79,10 @@ class RepaymentPlanner:
         indexes = np.flatnonzero(surpluses)
         return dict(zip(indexes.tolist(), (1 + surpluses[indexes]).tolist(), strict=True))
 
-    def find_position(self, is_claimant: Flags, tolerance: float) -> int:
-        """Return the last position from which all of these debts end within `tolerance`."""
-        model, settings = self._model, self._settings
-        total = model.share / self._unit + sum_remaining_factors(settings, model.position)
+    def compute_factor_sums(self, tolerance: float) -> NDArray[np.float64]:
+        """Return the sum of the schedule's factors in which each debt falls to `tolerance`."""
+        model = self._model
+        total = model.share / self._unit + sum_remaining_factors(self._settings, model.position)
         # A surplus also enlarges the weight by which the sum is divided.
-        factor_sums = (self._debts - tolerance * total) * (
-            1 / self._max_surpluses + self._fractions
-        )
-        if not (factor_sum := factor_sums.max(initial=0, where=is_claimant)):
-            return settings.rounds
-        factor_sum += sum_remaining_factors(settings, self._end_position)
-        return find_position(settings, factor_sum)
+        factors: NDArray[np.float64] = 1 / self._max_surpluses + self._fractions
+        return (self._debts - tolerance * total) * factors

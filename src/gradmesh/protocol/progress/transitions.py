@@ -140,7 +140,10 @@ class _TransitionBuilder:
         elif ledger.model.position == settings.rounds:
             self._select_result(round_sum, parts)
         elif round_sum.weight:
-            if round_sum.contributors != self._parent.contributors and not settings.is_continuous:
+            if ledger.has_steady_churn or settings.is_continuous:
+                # A restore needs all who have trained since its checkpoint.
+                ledger.restore_indexes = ()
+            elif round_sum.contributors != self._parent.contributors:
                 self._plan_restore_point(parts.is_absent)
             if ledger.needs_validation and round_sum.validations:
                 self._validate_model(round_sum, parts)
@@ -175,7 +178,7 @@ class _TransitionBuilder:
         ledger.is_strict = is_strict_job(ledger, settings)
         has_debts = np.count_nonzero(ledger.model.accounts["debt"]) and not settings.is_continuous
         if has_debts or ledger.weight_factors:
-            planner = RepaymentPlanner(ledger.model, workers, settings, is_strict=ledger.is_strict)
+            planner = RepaymentPlanner(ledger, workers, settings)
             ledger.weight_factors = planner.plan_factors()
         ledger.worker_bytes = workers.tobytes()
         self._plan_checkpoints()
@@ -211,7 +214,10 @@ class _TransitionBuilder:
         ledger.has_result = not (is_open or self._settings.validation_rounds)
         self._workers["backoff"] = 0
         # The result would name these, also if their return needs no repair.
-        is_required = may_return & (absent_counts > 0) & self._workers["is_expected"]
+        is_required = may_return & self._workers["is_expected"] & (not ledger.has_steady_churn)
+        # A restore needs the others too.
+        if not ledger.expected_repair_rounds:
+            is_required &= absent_counts > 0
         ledger.required = encode_mask(pack_mask(is_required))
 
     def _repair_absences(self, is_present: Flags) -> bool:
@@ -294,9 +300,9 @@ class _TransitionBuilder:
         return stopping.compare_versions(ledger.model, best_position, self._workers, self._settings)
 
     def _validate_model(self, round_sum: RoundSum, parts: Participation) -> None:
-        ledger, (is_best, _, skipped_rounds) = self._ledger, self._compare_versions(round_sum)
-        model = ledger.model
-        if is_best:
+        is_best, is_worse, skipped_rounds = self._compare_versions(round_sum)
+        ledger, model = self._ledger, self._ledger.model
+        if is_best or (not is_worse and self._has_repaid_best_version()):
             is_disputable = (parts.is_absent & self._workers["is_member"]).any()
             earlier = model.best_indexes[:1] if is_disputable else model.best_indexes[:-1]
             best_indexes = (*earlier, self._plan_parent_checkpoint())
@@ -314,15 +320,24 @@ class _TransitionBuilder:
                 self._workers["missed_round"] += skipped_rounds
                 ledger.skipped_rounds += skipped_rounds
 
+    def _has_repaid_best_version(self) -> bool:
+        """Return whether the model lacks only some of the members that the best version lacks."""
+        model = self._ledger.model
+        debtors, best_debtors = (
+            pack_mask(item.find_debtors() & self._workers["is_member"])
+            for item in (model, self._snapshots[model.best_indexes[-1]].model)
+        )
+        return debtors != best_debtors == debtors | best_debtors
+
     def _take_step(self, round_sum: RoundSum, parts: Participation) -> None:
         ledger, workers, settings = self._ledger, self._workers, self._settings
         absent_shards: tuple[int, ...] = ()
         if np.count_nonzero(parts.is_absent):
             is_absent = parts.is_absent & workers["is_member"]
             absent_shards = tuple(workers["shard_index"][is_absent].tolist())
-            departed_weight = sum_weights(workers, is_absent & (workers["missed_count"] == 0))
-            ledger.churn_count += 0 < departed_weight <= OUTAGE_FRACTION * round_sum.weight
+            self._count_departures(is_absent, OUTAGE_FRACTION * round_sum.weight)
             participation.record_absences(workers, parts.is_absent, ledger.round, settings)
+        ledger.overlap_count *= bool(absent_shards)
         self._update = StepUpdate(ledger.model.position, absent_shards, ledger.overrides)
         ledger.contributors = round_sum.contributors
         ledger.round += 1
@@ -335,10 +350,22 @@ class _TransitionBuilder:
             ledger.round,
             settings,
             is_strict=ledger.is_strict,
+            ignores_late_returns=ledger.ignores_late_returns(settings),
         )
         if settings.is_continuous:
             model = steering.cancel_debts(ledger.model, model, parts, settings)
         ledger.model = model
+
+    def _count_departures(self, is_absent: Flags, max_weight: float) -> None:
+        ledger, workers = self._ledger, self._workers
+        weight = sum_weights(workers, is_absent & (ledger.model.accounts["absent_count"] == 0))
+        ledger.overlap_count += 0 < weight <= max_weight
+        if self._settings.has_row_owners:
+            ledger.churn_count += weight > 0
+        else:
+            # An unknown model stays strict for as long as its repairs can succeed.
+            weight = sum_weights(workers, is_absent & (workers["missed_count"] == 0))
+            ledger.churn_count += 0 < weight <= max_weight
 
     def _select_result(self, round_sum: RoundSum, parts: Participation) -> None:
         """Compare the model with one of the best versions. It is the result once none is left."""

@@ -111,6 +111,7 @@ def _compute_unclipped_weights(
         1 - _compute_debts(model),
         1 - missed_rates / (model.scheduled_rate or 1.0) + excused_fraction,
         1 - accounts["deficit"] * (accounts["absent_count"] == 0),
+        1 - accounts["unprotected_deficit"],
         1 - accounts["recent_deficit"],
         1 - accounts["initial_deficit"],
         1 - is_added * (decay ** accounts["step_count"] - decay**model.step_count),

@@ -111,7 +111,8 @@ class ProtocolSettings(Struct, frozen=True, kw_only=True):
         max_total_age: The most steps by which a slow worker's gradient may be late.
         rate_factors: The learning rate in equal parts of the schedule, as a fraction of the peak.
             Without any, repairs expect a linear decay.
-        has_row_owners: Whether the learners protect the rows of `Step.absent_shards`.
+        has_row_owners: Whether the learners protect all that only `Step.absent_shards` train.
+        max_repair_ratio: The operator's limit on all repairs, as a multiple of `rounds`.
         min_large_parameter_count: From this size on, bytes cost more than hops and messages.
         owned_rows: For each provisioned worker, the rows of the first table that its shard owns,
             in little-endian int32.
@@ -133,6 +134,7 @@ class ProtocolSettings(Struct, frozen=True, kw_only=True):
     max_total_age: int = 4
     rate_factors: tuple[float, ...] = ()
     has_row_owners: bool = False
+    max_repair_ratio: float | None = None
     min_large_parameter_count: int = 2**19
     owned_rows: tuple[bytes, ...] = ()
     seed: int = 0
