@@ -20,8 +20,8 @@ _WEIGHT_TOLERANCE = 0.02
 _RECONNECTION_TIMEOUTS = 3
 # A job has churn after this many first absences of at most this fraction of the contributors.
 _CHURN_COUNT, _CHURN_FRACTION = 3, 0.1
-# It then names the workers that these last steps lack.
-_RECENT_STEP_COUNT = 40
+# It can then name the workers that the last steps lack: 40, or as many as sum to 4 peak rates.
+_RECENT_STEP_COUNT, _RECENT_PEAK_RATE_COUNT = 40, 4
 
 
 class _Step(NamedTuple):
@@ -206,9 +206,10 @@ def _check_named_workers(
     if is_at_bound:
         unexplained.difference_update(*(step.absent for step in result.model_steps))
     elif _has_churn(result):
-        unexplained.difference_update(
-            *(step.absent for step in result.model_steps[-_RECENT_STEP_COUNT:])
-        )
+        steps = result.model_steps[::-1]
+        rates = np.array([step.round_sum.rate for step in steps])
+        count = int(np.searchsorted(rates.cumsum(), _RECENT_PEAK_RATE_COUNT * rates.max())) + 1
+        unexplained.difference_update(*(s.absent for s in steps[: max(count, _RECENT_STEP_COUNT)]))
     for time, _, _, indexes in reversed(trial.entries):
         if time <= last.time:
             unexplained -= indexes
