@@ -8,7 +8,6 @@ import numpy as np
 import pytest
 
 import gradmesh
-from gradmesh.client import members
 from gradmesh.client.checkpoints import RetainedCheckpoint
 from tests.worker.test_restored_amendments import start_job, stop_workers
 from tests.workspace import HOLD_SECONDS, TRAIN
@@ -87,7 +86,7 @@ def test_the_result_says_until_which_round_a_removed_worker_trained(workspace):
 def test_a_restore_of_a_checkpoint_that_was_discarded_meanwhile_fails(workspace, monkeypatch):
     workers = start_job(workspace, 2)
     discarded = RetainedCheckpoint(index=10**6, round=1, position=1, size=1, digest="")
-    monkeypatch.setattr(members, "list_checkpoints", lambda _: [discarded])
+    monkeypatch.setattr("gradmesh.client.checkpoints.list_checkpoints", lambda _: [discarded])
 
     with pytest.raises(gradmesh.GradmeshError, match="nothing was restored"):
         gradmesh.restore_checkpoint("operator", 1)

@@ -2,12 +2,13 @@
 
 import json
 import shutil
+from contextlib import suppress
 
 import numpy as np
 import pytest
 
 import gradmesh
-from gradmesh.client import download
+from gradmesh.client import download, members
 from gradmesh.client.authority import open_authority
 from gradmesh.client.steering import change_settings
 from gradmesh.provisioning.kit import read_amendments
@@ -141,6 +142,45 @@ def test_a_finished_deployment_is_extended_through_one_workers_kit(workspace):
     assert {workspace.read_metadata(f"state/{i}/model.safetensors")["round"] for i in workers} == {
         "200"
     }
+
+
+def test_workers_that_have_missed_a_restore_give_no_export(workspace):
+    gradmesh.provision_job(create_continuous_job(workspace, 3, create_site(workspace, 3)), "kits")
+    workers = [start_worker(workspace, index) for index in range(3)]
+    wait_for_members(workspace, [0, 1, 2])
+    export_when(lambda trained: trained.round > 100)
+    for index in (0, 1):
+        workers[index].kill()
+    wait_for_status(workspace, lambda status: status.term.wait_reason == "quorum")
+    process = workspace.start("export", "kits", "--output", "export.safetensors")
+    assert "no quorum" in process.communicate()[1] and process.returncode == 0
+
+    members.restore_checkpoint(workspace.path / "kits", 0)
+    assert "restore" in workspace.run("export", "kits", "--output", "x.safetensors", exit_code=1)
+    workers[2].kill()
+
+
+def test_a_deployment_that_has_diverged_continues_from_a_checkpoint(workspace):
+    tables = 'optimizer = "sgd"\nlearning_rate = 0.1\n' + create_site(workspace, 2)
+    gradmesh.provision_job(create_continuous_job(workspace, 2, tables), "kits")
+    workers = {index: start_worker(workspace, index) for index in range(2)}
+    wait_for_members(workspace, [0, 1])
+    gradmesh.export_model("kits", "export.safetensors")
+    last_round = gradmesh.list_checkpoints("kits")[-1].round
+    change_settings(workspace.path / "kits", {RATE: 1000})
+    with suppress(gradmesh.GradmeshError):
+        gradmesh.deliver_amendments("kits")
+    for worker in workers.values():
+        workspace.finish(worker, exit_code=4)
+
+    assert "--index" in workspace.run("restore", "kits", "--round", last_round, exit_code=1)
+    checkpoints = workspace.run_json("checkpoints", "state/1")
+    index = max(item["index"] for item in checkpoints if item["round"] <= last_round)
+    workspace.run("set", "kits", f"{RATE}=0.1", "decay_rounds=100", exit_code=1)
+    workspace.run("restore", "kits", "--index", index, exit_code=1)
+    workspace.run("finish", "kits", exit_code=1)
+    workers = {index: start_worker(workspace, index) for index in range(2)}
+    np.testing.assert_allclose(read_final_weights(workspace, workers), [0.5, 0.5, 0], atol=0.01)
 
 
 @pytest.mark.parametrize(

@@ -76,20 +76,26 @@ def run_checkpoints_command(path: RunOrKit, is_json: IsJson = False) -> None:
         output.print_json(checkpoints)
     else:
         rows = [
-            [c.round, c.position, c.size, c.digest[:16], "yes" if c.is_discarded else "no"]
+            [c.round, c.position, c.size, c.digest[:16], "yes" if c.is_discarded else "no", c.index]
             for c in checkpoints
         ]
-        output.print_table([["round", "position", "bytes", "digest", "discarded"], *rows])
+        output.print_table([["round", "position", "bytes", "digest", "discarded", "index"], *rows])
 
 
 @app.command("restore")
 def run_restore_command(
     path: KitsPath,
-    round_number: Annotated[int, Option("--round", min=0, help="One that `checkpoints` lists.")],
+    round_number: Annotated[
+        int | None, Option("--round", min=0, help="One that `checkpoints` lists.")
+    ] = None,
+    index: Annotated[
+        int | None, Option(min=0, help="Its index instead, if no worker runs.")
+    ] = None,
 ) -> None:
     """Continue an unfinished job from a checkpoint, and discard all later training."""
     from gradmesh.client.members import restore_checkpoint
 
-    restore_checkpoint(path, round_number)
-    print(f"the job will continue from the checkpoint of round {round_number}")
+    restore_checkpoint(path, round_number, index=index)
+    name = f"of round {round_number}" if index is None else f"with index {index}"
+    print(f"the job will continue from the checkpoint {name}")
     run_deliver_command(path)

@@ -8,9 +8,15 @@ from typing import NamedTuple
 from msgspec import Struct
 
 from gradmesh.client.cluster import Cluster, create_unreachable_error, open_cluster
-from gradmesh.client.states import read_newest_state
+from gradmesh.client.states import is_state_directory, read_durable_state, read_newest_state
 from gradmesh.client.status import select_view
-from gradmesh.protocol import list_checkpoint_statuses, list_member_statuses, summarize_weights
+from gradmesh.errors import GradmeshError, InputError
+from gradmesh.protocol import (
+    CheckpointStatus,
+    list_checkpoint_statuses,
+    list_member_statuses,
+    summarize_weights,
+)
 
 
 class RetainedCheckpoint(Struct, frozen=True):
@@ -35,8 +41,23 @@ class _History(NamedTuple):
 
 
 def list_checkpoints(path: Path) -> list[RetainedCheckpoint]:
-    """Return those of a run, or of the running job of a kit, from the oldest to the newest."""
+    """Return those of a run, a state directory or a kit's running job, from the oldest on."""
+    if is_state_directory(path):
+        state = read_durable_state(path)
+        return _describe_checkpoints(list_checkpoint_statuses(state.head.ledger) if state else ())
     return _read_history(open_cluster(path)).checkpoints
+
+
+def find_checkpoint_index(path: Path, round_number: int) -> int:
+    # A discarded checkpoint can have the round of another one.
+    checkpoints = sorted(list_checkpoints(path), key=lambda item: not item.is_discarded)
+    indexes = {checkpoint.round: checkpoint.index for checkpoint in checkpoints}
+    if round_number not in indexes:
+        raise InputError(
+            f"the job retains no checkpoint of round {round_number}; it has those of rounds "
+            f"{sorted(indexes)}"
+        )
+    return indexes[round_number]
 
 
 def find_checkpoint_without(
@@ -57,7 +78,10 @@ def _read_history(cluster: Cluster) -> _History:
         members, removed, statuses = list(view.members), view.removed_workers, view.checkpoints
         version = view.model_membership_version
     elif cluster.run is None:
-        raise create_unreachable_error(result)
+        raise GradmeshError(
+            f"{create_unreachable_error(result)}\nIf the workers cannot run, list the checkpoints "
+            "of a state directory, and pass one's index to `gradmesh restore KITS --index`"
+        )
     elif state := read_newest_state(cluster.run, cluster.membership.members):
         ledger = state.head.ledger
         members = list_member_statuses(ledger, cluster.membership)
@@ -67,7 +91,16 @@ def _read_history(cluster: Cluster) -> _History:
         return _History([], {})
     pending = cluster.membership.amendments[version:]
     last_index = min((a.checkpoint_index for a in pending if a.action == "restore"), default=inf)
-    checkpoints = [
+    # A status does not have the first round of a former member.
+    first_rounds = dict.fromkeys(removed, 1) | {m.index: m.first_round for m in members}
+    return _History(_describe_checkpoints(statuses, last_index), first_rounds)
+
+
+def _describe_checkpoints(
+    statuses: Iterable[CheckpointStatus], last_index: float = inf
+) -> list[RetainedCheckpoint]:
+    """A pending restore discards those after `last_index`."""
+    return [
         RetainedCheckpoint(
             item.index,
             item.round,
@@ -78,6 +111,3 @@ def _read_history(cluster: Cluster) -> _History:
         )
         for item in statuses
     ]
-    # A status does not have the first round of a former member.
-    first_rounds = dict.fromkeys(removed, 1) | {m.index: m.first_round for m in members}
-    return _History(checkpoints, first_rounds)

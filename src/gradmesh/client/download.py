@@ -55,16 +55,18 @@ def _wait_for_checkpoint(cluster: Cluster) -> tuple[CheckpointStatus, list[int],
                 f"{create_unreachable_error(result)}\nIf the job has ended or is stopped, export "
                 "from a worker's state directory"
             )
-        holders = _list_holders(cluster, statuses)
+        holders, problem = _list_holders(cluster, statuses), "have no trained checkpoint yet"
+        if cluster.membership.has_later_restore(view.model_membership_version):
+            holders, problem = {}, "have not logged the latest restore"
         for checkpoint in reversed(view.checkpoints):
             if checkpoint.position and not checkpoint.is_discarded and checkpoint.digest in holders:
                 return checkpoint, holders[checkpoint.digest], view
         if view.round != last_round:
             last_round, progressed_at = view.round, time.monotonic()
-        if time.monotonic() > progressed_at + _MAX_STALL_SECONDS:
+        is_blocked = view.term.wait_reason in ("quorum", "recovery")
+        if is_blocked or time.monotonic() > progressed_at + _MAX_STALL_SECONDS:
             raise GradmeshError(
-                "the job has no checkpoint of a trained model yet; `gradmesh status` shows what it "
-                "waits for"
+                f"the workers that answer {problem}; `gradmesh status` shows what they wait for"
             )
         time.sleep(_POLL_SECONDS)
 

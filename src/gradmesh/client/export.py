@@ -83,6 +83,8 @@ def export_model(path: Path, output_path: Path, worker_index: int | None = None)
         membership = read_membership(
             path, max(state.hard_state.amendments, kit_amendments, key=len)
         )
+        if membership.has_later_restore(state.committed.ledger.membership_version):
+            _logger.warning("a restore is pending, and will discard training that this model has")
         if (model := read_final_model(store, state)) is not None:
             return describe_model(model, state.committed, membership)
         learner = create_worker_learner(
@@ -108,6 +110,11 @@ def _export_deployment(
     cluster, manifest = update_membership(cluster), cluster.kit.manifest
     allow_factory_import(manifest.job.model.factory, Path.cwd())
     checkpoint, view = download_checkpoint(cluster)
+    if view.round is None or view.term.wait_reason == "quorum":
+        _logger.warning(
+            "the workers that answer have no quorum, or are recovering, so others may have a "
+            "newer model; `gradmesh status` shows their state"
+        )
     state, learner_state = decode_job_state(checkpoint.job_state), checkpoint.learner_state
     is_averaged = manifest.job.training.is_continuous and not state.ledger.has_result
     model = get_average(learner_state) if is_averaged else learner_state.parameters

@@ -15,7 +15,7 @@ from gradmesh.client.authority import (
     sign_amendment,
     store_amendments,
 )
-from gradmesh.client.checkpoints import list_checkpoints
+from gradmesh.client.checkpoints import find_checkpoint_index
 from gradmesh.client.cluster import Cluster
 from gradmesh.client.descriptions import describe_lost_defense, describe_workers
 from gradmesh.client.member_shards import (
@@ -220,18 +220,20 @@ def allow_member(path: Path, index: int, allowance: float) -> None:
             store_amendments(cluster, kit.signed_amendments)
 
 
-def restore_checkpoint(path: Path, round_number: int) -> None:
-    """Continue the job from its checkpoint of `round_number`, and discard all later training."""
+def restore_checkpoint(
+    path: Path, round_number: int | None = None, *, index: int | None = None
+) -> None:
+    """Continue the job from a checkpoint, and discard all later training.
+
+    Args:
+        index: Selects it in place of `round_number`, and needs no running worker.
+    """
+    if (round_number is None) == (index is None):
+        raise InputError("name the checkpoint by either --round or --index")
     with open_authority(path) as (cluster, authority):
-        # A discarded checkpoint can have the round of another one.
-        checkpoints = sorted(list_checkpoints(path), key=lambda item: not item.is_discarded)
-        indexes = {checkpoint.round: checkpoint.index for checkpoint in checkpoints}
-        if round_number not in indexes:
-            raise InputError(
-                f"the job retains no checkpoint of round {round_number}; it has those of rounds "
-                f"{sorted(indexes)}"
-            )
-        kit = _amend_kit(cluster, authority, "restore", checkpoint_index=indexes[round_number])
+        if round_number is not None:
+            index = find_checkpoint_index(path, round_number)
+        kit = _amend_kit(cluster, authority, "restore", checkpoint_index=index)
         store_amendments(cluster, kit.signed_amendments)
 
 

@@ -113,7 +113,7 @@ def _read_progress(cluster: Cluster) -> _Progress:
         position, is_finished = ledger.model.max_position, ledger.plan.is_final
     for amendment in cluster.membership.amendments[version:]:
         overrides = overrides | amendment.overrides
-        if amendment.action == "finish":
+        if amendment.action == "finish" and position:
             training = cluster.kit.manifest.job.apply_overrides(overrides).training
             overrides[ROUNDS_KEY] = min(training.rounds, position + training.decay_rounds)
     job = cluster.kit.manifest.job.apply_overrides(overrides)

@@ -144,6 +144,9 @@ class Membership:
     def compute_latest_digest(self) -> bytes:
         return compute_digest(self.signed_amendments[-1]) if self.signed_amendments else b""
 
+    def has_later_restore(self, version: int) -> bool:
+        return any(amendment.action == "restore" for amendment in self.amendments[version:])
+
     def list_added_workers(self) -> list[int]:
         """Return the members that an amendment has added."""
         return sorted(self.members.keys() - {member.index for member in self._history[0][0]})
