@@ -44,7 +44,15 @@ The goal of DDP's time is missed by the two syncs that a round has in series: th
 entry's transfer 6, the step 8, the body and the encoding 4, and the push 3. The checks for edits and writes take about 2 ms, in a dozen calls of 0.1 to 0.3 ms, so I left them.
 Sending an entry before the leader's sync would save one of the two, but nothing may be sent before it is durable.
 
+A later profile, with 4 workers on 3 busy cores, had DDP at 24 to 26 ms with 11 to 13 ms of CPU a worker. gradmesh had 35 to 39, with 20: 9.4 on the loop's thread, where DDP has 6.1, 8.6 on the event loop, and 2.5 on other threads.
+Two experiments bound what is left. Without stripes, which sent 13 packets a worker for a total of 150 KB, the event loop had 5.8 ms. Without any sync either, a round took 28 to 31 ms, which is still above DDP.
+The 3.3 ms that the loop's thread adds are spread over the write checks, the report and the loader's random streams, none above 0.6 ms. So no change in `pytorch/` can meet the goal, and I made none.
+
 ## Memory
 
 The sparse 40M loop with `SparseAdam` peaks at 1.0 GiB in its rounds, at 1.6 with the final checkpoint, and at 1.8 after a restart. It computes again 9 s after its start.
 A dense 40M loop with Adam peaks at 2.3 to 2.5 GiB, and at 3.0 to 3.4 after a restart, because each of its vectors has 160 MB. The restart figures include a copy of the state for the counter offsets, which I then removed.
+
+`own_loop dense mesh --workers 3` peaked at 2,707 to 2,784 MiB, against 1,218 under DDP. One cause was the `grad` that a parameter has between steps, which was filled with -0.0 and so took 160 MB although most loops discard it.
+Now only its first 4,096 values are written, and the other pages are never mapped: 2,557 to 2,658 MiB. Of the rest, PyTorch, the model, Adam and the gradients have 970. Two retained pushes, two totals and free blocks of the pool have about 1,050, and a checkpoint's copy has 480.
+Views instead of that copy would be wrong if the loop wrote to `optimizer.state` while the file is written.

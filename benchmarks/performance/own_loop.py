@@ -1,6 +1,6 @@
 """The time of a round of a PyTorch loop on this machine, with `MeshOptimizer` or with DDP.
 
-python -m benchmarks.performance.own_loop {small,sparse,large} {mesh,ddp} [--workers 4]
+python -m benchmarks.performance.own_loop {small,sparse,large,dense} {mesh,ddp} [--workers 4]
 """
 
 import argparse
@@ -35,13 +35,14 @@ SIZES = {
     "small": Size(100),
     "sparse": Size(160_000),
     "large": Size(2_400_000, 4096, 10, (1024, 1024, 256)),
+    "dense": Size(100, 64, 4, (4096, 4096, 4096, 1536)),
 }
 
 
 def create_program(name):
     torch.manual_seed(0)
     size = SIZES[name]
-    table = nn.Embedding(size.row_count, WIDTH, sparse=name != "small")
+    table = nn.Embedding(size.row_count, WIDTH, sparse=size.row_count > 100)
     widths = pairwise([size.key_count * WIDTH, *size.hidden_sizes, 1])
     head = nn.Sequential(*(item for pair in widths for item in (nn.Linear(*pair), nn.ReLU())))[:-1]
     table_optimizer = (torch.optim.SparseAdam if table.sparse else torch.optim.Adam)([table.weight])

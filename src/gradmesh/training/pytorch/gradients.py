@@ -19,6 +19,7 @@ from gradmesh.training.pytorch.flat_module import FlatModule, find_embeddings, f
 UsedRows = dict[int, Tensor | None]
 
 _NEGATIVE_ZERO_BITS = -(2**31)
+_MARKED_VALUE_COUNT = 4096
 
 
 class MeanGradient(NamedTuple):
@@ -52,15 +53,16 @@ class GradientSum:
         self._sums, self.minibatch_count = {}, 0
 
     def assign_placeholders(self, stepped_indexes: Collection[int]) -> None:
-        """Give the dense parameters of the last step, and of this sum, a `grad` of -0.0.
+        """Give the dense parameters of the last step, and of this sum, a `grad` of zeros.
 
-        A loop that zeroes it makes it 0.0, and the parameter is then stepped, as in PyTorch. One
-        that never clears gradients leaves it, and an unused parameter is then skipped.
+        Its first values are -0.0. A loop that zeroes it makes them 0.0, and the parameter is
+        then stepped, as in PyTorch. One that never clears gradients leaves them, and an unused
+        parameter is then skipped.
         """
         for index in {*stepped_indexes, *self._sums} - self.sparse_indexes:
             parameter = self._flat_module.parameters[index]
             if index not in self._placeholders:
-                self._placeholders[index] = torch.full_like(parameter, -0.0)
+                self._placeholders[index] = _create_placeholder(parameter)
             parameter.grad = self._placeholders[index]
 
     def add_gradients(
@@ -76,7 +78,7 @@ class GradientSum:
             placeholder = self._placeholders.get(index)
             if placeholder is not None and (gradient is placeholder or placeholder._version):
                 del self._placeholders[index]
-                if gradient is placeholder and _is_negative_zero(placeholder):
+                if gradient is placeholder and _is_unchanged(placeholder):
                     continue
             if gradient is not None and parameter in parameters:
                 self._add_term(index, gradient.detach(), may_keep=may_keep)
@@ -198,8 +200,19 @@ def clip_gradients(gradients: Sequence[Tensor], max_norm: float) -> None:
         item.mul_(factor)
 
 
-def _is_negative_zero(tensor: Tensor) -> bool:
-    """The first value decides for almost every gradient."""
-    bits = tensor.view(torch.int32)
-    parts = (bits[(0,) * bits.dim()], bits) if bits.numel() else ()
-    return all(part.max().item() == _NEGATIVE_ZERO_BITS for part in parts)
+def _create_placeholder(parameter: Tensor) -> Tensor:
+    """Unwritten pages of `np.zeros` occupy no memory, and most loops only discard this tensor."""
+    size, strides = parameter.numel(), torch.empty_like(parameter, device="meta").stride()
+    if parameter.is_cpu:
+        values = torch.from_numpy(np.zeros(size, np.float32))
+    else:
+        values = parameter.new_zeros(size)
+    # A write through `data` leaves the version at 0.
+    values.data[:_MARKED_VALUE_COUNT] = -0.0
+    return values.as_strided(parameter.shape, strides).detach()
+
+
+def _is_unchanged(placeholder: Tensor) -> bool:
+    """The marked values decide for almost every gradient."""
+    marks = placeholder.as_strided([min(placeholder.numel(), _MARKED_VALUE_COUNT)], [1])
+    return bool((marks.view(torch.int32) == _NEGATIVE_ZERO_BITS).all() and not placeholder.any())
