@@ -53,11 +53,13 @@ class Network:
         local_pair: Two sites without a delay between them. Set it before forwarding.
         site_rates: The bits per second of each site's links, which may be lowered at any time.
         sent_bytes: The IP bytes that each site has sent to other sites.
+        link_bytes: The same for each source and destination.
     """
 
     def __init__(self, site_count: int, link: Link) -> None:
         self.isolated_site = multiprocessing.RawValue("i", -1)
         self.sent_bytes = multiprocessing.RawArray("q", site_count)
+        self.link_bytes = [multiprocessing.RawArray("q", site_count) for _ in range(site_count)]
         self.site_rates = multiprocessing.RawArray("d", [link.bits_per_second] * site_count)
         self.local_pair: set[int] = set()
         self._link = link
@@ -87,6 +89,7 @@ class Network:
                 is_connected = is_routable and self.isolated_site.value not in (source, site)
                 if is_connected and busy_until[site] - now < _MAX_QUEUE_SECONDS:
                     self.sent_bytes[source] += len(packet)
+                    self.link_bytes[source][site] += len(packet)
                     start = max(now, busy_until[site])
                     rate = min(self.site_rates[source], self.site_rates[site])
                     busy_until[site] = start + 8 * len(packet) / rate

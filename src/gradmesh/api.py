@@ -67,7 +67,7 @@ def check_job(
 ) -> tuple[preflight.JobPlan, TreeLayout]:
     """Validate the settings, the topology and every row, and analyze the layout."""
     plan = preflight.check_job_as_written(job_path, statistics_directory)
-    return plan, preflight.analyze_provisioned_layout(plan.manifest)
+    return plan, preflight.analyze_provisioned_layout(plan.manifest, plan.shard_paths)
 
 
 @_accept_strings

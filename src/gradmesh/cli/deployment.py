@@ -29,7 +29,8 @@ def run_check_command(
 
     plan = check_job_as_written(job_path, statistics_directory, allows_duplicates=True)
     output.print_plan(plan)
-    output.print_layout(analyze_provisioned_layout(plan.manifest), len(plan.manifest.members))
+    layout = analyze_provisioned_layout(plan.manifest, plan.shard_paths)
+    output.print_layout(layout, len(plan.manifest.members))
     messages = describe_duplicate_shards(plan.shards)
     lines = [f"train and provision refuse this job: {message}" for message in messages]
     print("\n".join(lines) or "the job is valid")

@@ -285,6 +285,13 @@ def print_layout(layout: "TreeLayout", worker_count: int) -> None:
         f"trees: depth {layout.depth}; {layout.cross_site_vectors} vectors cross between sites in "
         "each round"
     )
+    if link := layout.busiest_link:
+        bound = "at most " if link.is_upper_bound else ""
+        size = f", {bound}{link.byte_count / 1e6:,.3f} MB," if link.byte_count else ""
+        print(
+            f"busiest link: {link.vector_count} vectors{size} in each round from {link.source} to "
+            f"{link.destination}"
+        )
     for site, vector_count in layout.sites_without_aggregator.items():
         print(
             f"site {site} has no worker that its own workers can dial, so {vector_count} vectors "

@@ -39,7 +39,7 @@ from gradmesh.protocol.progress.weights import (
     list_member_statuses,
     summarize_weights,
 )
-from gradmesh.protocol.reduce.blocks import MIN_LARGE_SIZE
+from gradmesh.protocol.reduce.blocks import MIN_LARGE_SIZE, list_push_bits, select_bits
 from gradmesh.protocol.reduce.clip_state import ClipState
 from gradmesh.protocol.reduce.replay import is_input_conserved, replay_total
 from gradmesh.protocol.reporting import create_status, list_checkpoint_statuses
@@ -126,7 +126,7 @@ from gradmesh.protocol.wire.status import (
     WorkerStateName,
     WorkerStatus,
 )
-from gradmesh.protocol.wire.vectors import Vector
+from gradmesh.protocol.wire.vectors import Vector, find_block_width
 
 __all__ = [
     "CONTINUOUS_HORIZON_ROUNDS",
@@ -233,12 +233,14 @@ __all__ = [
     "encode_job_state",
     "encode_mask",
     "encode_packet",
+    "find_block_width",
     "is_input_conserved",
     "is_job_over",
     "is_quorum_of",
     "list_checkpoint_statuses",
     "list_indexes",
     "list_member_statuses",
+    "list_push_bits",
     "override_table",
     "read_checkpoint",
     "read_entry",
@@ -246,6 +248,7 @@ __all__ = [
     "replay_log",
     "replay_total",
     "resume_ledger",
+    "select_bits",
     "sum_remaining_factors",
     "summarize_weights",
     "write_checkpoint",

@@ -2,7 +2,7 @@
 
 import logging
 import secrets
-from collections.abc import Collection
+from collections.abc import Collection, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -39,7 +39,8 @@ from gradmesh.provisioning.topology import (
     create_fixed_membership,
     create_topology,
 )
-from gradmesh.provisioning.tree_layout import TreeLayout, analyze_layout
+from gradmesh.provisioning.traffic import find_busiest_link, list_transfers
+from gradmesh.provisioning.tree_layout import TreeLayout, analyze_layout, list_typical_terms
 from gradmesh.training.defaults import (
     resolve_local_steps,
     resolve_lookahead_steps,
@@ -66,12 +67,14 @@ class JobPlan:
     Attributes:
         shards: The statistics of each worker's shard, with its path.
         initial_parameters: Those from `model.initial`, in the layout of this job.
+        shard_paths: Empty if the statistics come from files.
     """
 
     manifest: Manifest
     shards: list[ShardStatistics]
     parameter_count: int
     initial_parameters: FloatVector | None = None
+    shard_paths: Sequence[Path] = ()
 
 
 def check_job(
@@ -172,7 +175,8 @@ def check_job(
         with prefix_errors(f"{job_path}: data.holdout"):
             _check_holdout(job_path.parent / job.data.holdout, manifest)
     _warn_of_equal_rows(manifest, shards)
-    return JobPlan(manifest, shards, layout.parameter_count, parameters)
+    shard_paths = () if statistics_directory else paths
+    return JobPlan(manifest, shards, layout.parameter_count, parameters, shard_paths)
 
 
 def check_job_as_written(
@@ -196,8 +200,10 @@ def check_job_as_written(
     return plan
 
 
-def analyze_provisioned_layout(manifest: Manifest) -> TreeLayout:
+def analyze_provisioned_layout(manifest: Manifest, shard_paths: Sequence[Path] = ()) -> TreeLayout:
+    """`shard_paths` has each worker's shard, for the rows in use of a sparse table."""
     membership = create_fixed_membership(manifest.sites, manifest.members)
+    membership.has_rows = manifest.find_shards_with_rows()
     # The row counts of an external model are unknown, and all 0.
     row_counts = tuple(filter(None, manifest.row_counts)) or manifest.row_counts
     weights = list(map(manifest.compute_objective_weight, row_counts))
@@ -205,7 +211,10 @@ def analyze_provisioned_layout(manifest: Manifest) -> TreeLayout:
     roster = Roster(membership, job.training.seed, is_defended=job.influence.enabled)
     size = sum(tensor.row_count * tensor.width for tensor in manifest.tensors)
     is_large = size >= job.create_protocol_settings().min_large_parameter_count
-    return analyze_layout(roster, weights, has_large_vectors=is_large)
+    terms = list_typical_terms(roster)
+    transfers = [list_transfers(roster, term, has_large_vectors=is_large) for term in terms]
+    link = find_busiest_link(transfers, manifest, shard_paths) if any(transfers) else None
+    return replace(analyze_layout(roster, weights, has_large_vectors=is_large), busiest_link=link)
 
 
 def _check_topology(

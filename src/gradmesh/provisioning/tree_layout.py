@@ -11,6 +11,7 @@ from msgspec import Struct
 from gradmesh.protocol import MEMBERS_PER_ATTACKER, Member, Roster, Site, TreePlan
 from gradmesh.provisioning.site_graph import SiteGraph
 from gradmesh.provisioning.topology import create_fixed_membership
+from gradmesh.provisioning.traffic import LinkTraffic, list_transfers
 
 
 class TreeLayout(Struct, frozen=True, kw_only=True):
@@ -28,6 +29,7 @@ class TreeLayout(Struct, frozen=True, kw_only=True):
         tolerated_absences: Training continues without this many workers, whichever they are.
         critical_workers: The workers without any one of which the others cannot train.
         critical_sites: The same for whole sites.
+        busiest_link: The ordered pair of sites with the most bytes in a round. None for one site.
     """
 
     effective_node_count: float
@@ -41,6 +43,7 @@ class TreeLayout(Struct, frozen=True, kw_only=True):
     tolerated_absences: int
     critical_workers: tuple[int, ...]
     critical_sites: tuple[str, ...]
+    busiest_link: LinkTraffic | None = None
 
 
 def compute_quorum_size(member_count: int) -> int:
@@ -57,6 +60,12 @@ def compute_effective_node_count(weights: Sequence[float], speeds: Sequence[floa
     return sum(weights) ** 2 / variance
 
 
+def list_typical_terms(roster: Roster) -> range:
+    """Return one term for each site that can have the leader. The first term is 1."""
+    sites = {roster.members[index].site for index in roster.membership.find_candidates()}
+    return range(1, 1 + len(sites))
+
+
 def analyze_layout(
     roster: Roster, weights: Sequence[float], *, has_large_vectors: bool = False
 ) -> TreeLayout:
@@ -65,18 +74,15 @@ def analyze_layout(
     graph = SiteGraph(roster)
     depth = cross_site_vectors = 0
     site_vectors: Counter[str] = Counter()
-    for term in range(len({members[index].site for index in graph.candidates})):
+    for term in list_typical_terms(roster):
         plan = TreePlan(roster, term, roster.mask, has_large_vectors)
-        # A push and a pull use each link.
-        paths = 2 * [[index, *plan.list_ancestors(index)] for index in members]
+        paths = [[index, *plan.list_ancestors(index)] for index in members]
         links = [[members[index].site for index in path[:2]] for path in paths if len(path) > 1]
-        counts = Counter(child for child, parent in links if child != parent)
+        # A push and a pull use each link.
+        site_vectors |= Counter(child for child, parent in 2 * links if child != parent)
         depth = max(depth, max(map(len, paths)) - 1)
-        vector_count = counts.total() + _count_cross_site_copies(
-            roster, term, paths[: len(members)], has_large_vectors
-        )
-        cross_site_vectors = max(cross_site_vectors, vector_count)
-        site_vectors |= counts
+        transfers = list_transfers(roster, term, has_large_vectors=has_large_vectors)
+        cross_site_vectors = max(cross_site_vectors, len(transfers))
     critical = tuple(i for i in sorted(members) if not graph.can_train_without(1 << i))
     quorum_size = compute_quorum_size(len(members))
     return TreeLayout(
@@ -105,24 +111,3 @@ def _count_tolerated_attackers(roster: Roster, weights: Sequence[float]) -> int:
     max_weight = sum(map(Fraction, weights)) / MEMBERS_PER_ATTACKER
     largest = heapq.nlargest(roster.attacker_count * roster.is_defended, map(Fraction, weights))
     return sum(weight <= max_weight for weight in accumulate(largest))
-
-
-def _count_cross_site_copies(
-    roster: Roster, term: int, push_paths: list[list[int]], has_large_vectors: bool
-) -> int:
-    """Each co-signer gets every input of the leader. With large vectors, it pulls no total."""
-    members, leader, can_dial = roster.members, roster.get_leader(term), roster.membership.can_dial
-    senders, count = [path[0] for path in push_paths if len(path) <= 2], 0
-    parents = {path[0]: path[1] for path in push_paths if len(path) > 1}
-    for cosigner in roster.list_cosigners(term):
-        site = members[cosigner].site
-        for sender in senders:
-            is_dialed = (
-                cosigner in senders
-                and sender in roster.list_cosigners(term)
-                and can_dial(cosigner, sender)
-            )
-            is_direct = sender == cosigner or can_dial(sender, cosigner) or is_dialed
-            count += members[sender if has_large_vectors and is_direct else leader].site != site
-        count -= has_large_vectors and members[parents.get(cosigner, cosigner)].site != site
-    return count
