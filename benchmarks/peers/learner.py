@@ -1,6 +1,7 @@
 """The peers' optimizers, without communication. Real workers and the tuner share them."""
 
 import itertools
+import math
 from collections.abc import Iterable, Sequence
 from typing import Any, NamedTuple
 
@@ -194,10 +195,15 @@ class Learner:
         if (fraction := self.settings.negative_fraction) == 1:
             return compute_loss(self.model, batch)
         labels = torch.as_tensor(batch.labels)
-        is_kept = (labels == 1) | (torch.arange(len(labels)) < fraction * len(labels))
-        logits, labels = self.model(torch.as_tensor(batch.inputs)[is_kept]).float(), labels[is_kept]
-        weights = (labels + (1 - labels) / fraction) / len(is_kept)
-        return binary_cross_entropy_with_logits(logits, labels, weights, reduction="sum")
+        positive_count = int(labels.sum())
+        negative_count = len(labels) - positive_count
+        # Few distinct shapes let the libraries reuse their kernels.
+        kept_count = 128 * math.ceil((positive_count + fraction * negative_count) / 128)
+        indexes = labels.argsort(descending=True, stable=True)[:kept_count]
+        logits, labels = self.model(torch.as_tensor(batch.inputs)[indexes]).float(), labels[indexes]
+        weights = labels + (1 - labels) * negative_count / (len(indexes) - positive_count)
+        loss = binary_cross_entropy_with_logits(logits, labels, weights, reduction="sum")
+        return loss / len(batch.labels)
 
     def _create_optimizers(self) -> list[torch.optim.Optimizer]:
         settings, parameters = self.settings, self.dense_parameters

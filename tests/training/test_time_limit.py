@@ -53,3 +53,9 @@ def test_the_cursor_follows_the_used_minibatches(run_task, max_seconds, empty_in
 def test_the_work_after_the_loop_counts_from_the_second_task_on(run_task):
     limit = time_limit.TimeLimit(NumberedBatches())
     assert [run_task(limit, 6, final_seconds=1.0)[1] for _ in range(3)] == [16, 13, 13]
+
+
+def test_a_task_without_a_limit_does_not_shorten_the_next(run_task):
+    limit = time_limit.TimeLimit(NumberedBatches())
+    run_task(limit, np.inf, final_seconds=2.0)
+    assert run_task(limit, 6)[1] == 16

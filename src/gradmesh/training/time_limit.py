@@ -3,6 +3,7 @@
 A machine's speed can halve from one round to the next. journal/large-rounds.md has the gain.
 """
 
+import math
 import time
 from collections.abc import Iterator, Sequence
 
@@ -41,7 +42,8 @@ class TimeLimit:
 
     def finish_task(self) -> int:
         """Return the cursor after the minibatches of the latest iteration."""
-        if self._loop_seconds:
+        # A task without a limit can be far shorter, as a calibration or a lookahead is.
+        if self._loop_seconds and self._max_seconds < math.inf:
             self._loop_fraction = self._loop_seconds / (time.monotonic() - self._started_at)
         self._loop_seconds = 0.0
         return self._next_index
