@@ -76,10 +76,10 @@ def run_checkpoints_command(path: RunOrKit, is_json: IsJson = False) -> None:
         output.print_json(checkpoints)
     else:
         rows = [
-            [c.round, c.position, c.size, c.digest[:16], "yes" if c.is_discarded else "no", c.index]
+            [c.round, c.position, c.size, c.digest[:16], c.index, "yes" if c.is_discarded else "no"]
             for c in checkpoints
         ]
-        output.print_table([["round", "position", "bytes", "digest", "discarded", "index"], *rows])
+        output.print_table([["round", "position", "bytes", "digest", "index", "discarded"], *rows])
 
 
 @app.command("restore")
