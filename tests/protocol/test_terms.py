@@ -3,6 +3,7 @@
 from itertools import combinations
 
 import pytest
+from msgspec.structs import replace
 
 from gradmesh.protocol import Amendment, Membership
 from gradmesh.protocol.consensus.roster import Roster
@@ -12,9 +13,12 @@ from tests.protocol.cluster import (
     TOPOLOGIES,
     assert_equal_weights,
     block_messages,
+    create_settings,
     create_simulator,
     find_leader,
     isolate_workers,
+    list_events,
+    list_nodes,
     run_to_position,
     run_until,
 )
@@ -157,3 +161,17 @@ def test_a_quorum_that_computes_continues_while_most_workers_with_rows_hang():
     fault = {"kind": "stall", "workers": [3, 4], "operation": "gradients", "start": 0.05}
     simulator = create_simulator(create_topology([5]), 200, [fault], empty_workers=[0, 1])
     run_to_position(simulator, 100)
+
+
+def test_workers_of_a_large_model_that_start_one_by_one_need_one_term():
+    settings = replace(create_settings(100), min_large_parameter_count=1)
+    simulator = create_simulator(create_topology([8] * 4), settings=settings)
+    order = sorted(simulator.workers, key=lambda index: hash((index, 1)))
+    simulator.schedule.is_held_down = lambda index: simulator.queue.now < order.index(index) / 4
+    while simulator.queue.now < 8:
+        simulator.queue.run_for(0.25)
+        for worker in simulator.workers.values():
+            worker.schedule_start()
+    run_to_position(simulator, 2)
+    assert len(set(list_events(simulator, "election"))) == 1
+    assert max(len(node.roles.router.children) for node in list_nodes(simulator)) < 8

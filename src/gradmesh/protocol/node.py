@@ -127,6 +127,7 @@ class Node:
         self._fetch_key: object = None
         # An earlier process may have led this term, so this one does not.
         self._start_term(now, may_lead=False)
+        self.election.awaits_starts = self.roles.inbox.context.has_large_vectors
         self.handle_amendments((), now)
         for finding in state.hard_state.findings[-1:]:
             self.notices.announce_finding(self._log.head.index, finding)
@@ -497,9 +498,10 @@ class Node:
         roles, inbox, roster = self.roles, self.roles.inbox, self.election.roster
         if leader := roles.leader:
             # A required worker that runs, but has no path to this leader, may have one to another.
-            stranded_mask = leader.required_mask & self.discovery.reachable_mask
             connected_mask = roles.router.subtree_mask
-            can_certify = leader.can_certify(connected_mask) and not stranded_mask & ~connected_mask
+            stranded_mask = leader.required_mask & self.discovery.reachable_mask & ~connected_mask
+            is_stranded = roles.watchdog.check_stranded_workers(stranded_mask)
+            can_certify = leader.can_certify(connected_mask) and not is_stranded
             closed_at = min(leader.closed_at, self._committer.started_at)
             if roles.watchdog.must_resign(closed_at, now, can_certify=can_certify):
                 roles.resign_leadership()

@@ -15,6 +15,8 @@ from gradmesh.protocol.wire.signatures import Envelope, decode_statement, sign_s
 
 # After this many terms in a row without an entry, the delay of a request stops doubling.
 _MAX_BACKOFF_STEPS = 6
+# Workers count as still starting until no request has arrived for this many link timeouts.
+_START_TIMEOUTS = 3
 
 
 class Election:
@@ -24,6 +26,8 @@ class Election:
         certificate: That of `certified_term`. A later term, which an amendment started, needs none.
         requests: The signed `ViewChange`s for `term`, by worker index.
         failed_term_count: The terms that view changes have ended since the latest entry.
+        awaits_starts: Whether it starts no term itself while further workers are starting. The
+            children of the absent ones would all push to the leader. A term or an entry ends that.
         is_witnessed: Whether a request of this process helped to start `term`.
     """
 
@@ -40,6 +44,8 @@ class Election:
         self._verifier = verifier
         self.max_delay_seconds = max_delay_seconds
         self.failed_term_count = self._requester_mask = 0
+        self.awaits_starts = False
+        self._seen_count, self._seen_at = 0, -math.inf
         self._own_request: Envelope | None = None
         self.certificate = certificate
         self.term = -1
@@ -65,6 +71,10 @@ class Election:
 
     def check_path(self, has_path: bool, present_mask: int, now: float) -> None:
         """Request a view change if there is no path now, and was none one back-off delay ago."""
+        if self._seen_count != len(self.requests):
+            self._seen_count, self._seen_at = len(self.requests), now
+        elif now >= self._seen_at + _START_TIMEOUTS * self.max_delay_seconds and self._start_term():
+            return
         if not has_path and self.proposed_term is None:
             step_count = min(self.failed_term_count, _MAX_BACKOFF_STEPS)
             delay = self.max_delay_seconds * (2**step_count - 1) / 2**_MAX_BACKOFF_STEPS
@@ -106,7 +116,7 @@ class Election:
     def follow_header(self, signed: SignedHeader) -> None:
         """A certified entry proves its own term, and the one to which it hands over."""
         if signed.header.term >= self.term:
-            self.failed_term_count = 0
+            self.failed_term_count, self.awaits_starts = 0, False
         if (signed.header.next_term or signed.header.term) > self.term:
             self._accept_certificate(TermCertificate(signed))
 
@@ -115,11 +125,17 @@ class Election:
             self.failed_term_count += 1
             mask = create_mask(item.index for item in certificate.view_changes)
             self._requester_mask = mask | self.request_mask
-        self.certificate = certificate
+        self.certificate, self.awaits_starts = certificate, False
         self.update_term()
 
     def _add_request(self, envelope: Envelope) -> None:
         self.requests[envelope.index] = envelope
         self.request_mask |= 1 << envelope.index
-        if len(self.requests) >= self.roster.view_change_count:
+        if not self.awaits_starts or self.request_mask == self.roster.mask:
+            self._start_term()
+
+    def _start_term(self) -> bool:
+        """Return False if the requests do not suffice."""
+        if is_sufficient := len(self.requests) >= self.roster.view_change_count:
             self._accept_certificate(TermCertificate(None, tuple(self.requests.values())))
+        return is_sufficient

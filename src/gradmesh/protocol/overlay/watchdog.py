@@ -1,6 +1,9 @@
 """When a worker leaves a parent that answers its probes, and when a term ends early."""
 
 import math
+from collections import deque
+from functools import reduce
+from operator import and_
 
 from gradmesh.protocol.consensus.terms import Election
 from gradmesh.protocol.overlay.routes import Router
@@ -12,6 +15,7 @@ from gradmesh.protocol.wire.settings import NetworkConfig
 # A worker waits longer than its parent does, because the omitting worker may be above both.
 _OMISSIONS_PER_LEVEL = 3
 _SPARE_ENTRY_COUNT = 32
+_STRANDED_TICK_COUNT = 12
 # A leader that names more slow workers than it may omit gets this much more time.
 _STRAGGLER_FACTOR = 3
 # A round is slow beyond this multiple of the expected time, plus a fraction of a link timeout.
@@ -37,6 +41,7 @@ class Watchdog:
         self._network = network
         self._omission_count = self._entry_count = 0
         self._has_timed_out = False
+        self._stranded_masks = deque([0], maxlen=_STRANDED_TICK_COUNT)
         self._suspected_at = self._behind_at = -math.inf
         self._behind_key: object = None
         self._compute_seconds = self._lost_seconds = 0.0
@@ -81,8 +86,8 @@ class Watchdog:
             seconds *= _STRAGGLER_FACTOR
         if now >= max(pushed_at, self._suspected_at) + seconds:
             self._suspected_at = now
-            self._router.suspect_parent()
             if parent.state.wait_reason != "recovery":
+                self._router.suspect_parent()
                 self._record_timeout()
             self._election.request_view_change(present_mask)
 
@@ -111,6 +116,11 @@ class Watchdog:
         is_behind = self._behind_key == (self._router.parent, head)
         if is_behind and now >= self._behind_at + self._network.start_timeout_seconds:
             self._record_timeout(self._network.start_timeout_seconds)
+
+    def check_stranded_workers(self, mask: int) -> bool:
+        """For the leader, in each tick. Return whether one has been in `mask` too long to start."""
+        self._stranded_masks.append(mask)
+        return bool(reduce(and_, self._stranded_masks))
 
     def must_resign(self, closed_at: float, now: float, *, can_certify: bool) -> bool:
         """For the leader. `closed_at` is when its disk or its closed round began to hold it up."""
