@@ -17,7 +17,7 @@ from gradmesh.protocol.consensus.roster import (
     count_attackers,
     is_quorum_of,
 )
-from gradmesh.protocol.node import TICKS_PER_TIMEOUT, Node
+from gradmesh.protocol.node import Node
 from gradmesh.protocol.overlay.trees import TreePlan
 from gradmesh.protocol.progress.job_state import (
     JobState,
@@ -43,6 +43,7 @@ from gradmesh.protocol.reduce.blocks import MIN_LARGE_SIZE, list_push_bits, sele
 from gradmesh.protocol.reduce.clip_state import ClipState
 from gradmesh.protocol.reduce.replay import is_input_conserved, replay_total
 from gradmesh.protocol.reporting import create_status, list_checkpoint_statuses
+from gradmesh.protocol.ticks import TICKS_PER_TIMEOUT
 from gradmesh.protocol.wire.actions import Compute, Log, QueueName, Send
 from gradmesh.protocol.wire.checkpoints import (
     Checkpoint,

@@ -131,7 +131,7 @@ class AttackerCore(Node):
         parent = peers[rank % len(peers)]
         if router._ancestors[:1] != [parent] and self.membership.can_dial(self.index, parent):
             router._ancestors.insert(0, parent)
-            router.parent, self._needs_routes = None, True
+            router.parent, self.rounds.needs_routes = None, True
 
     def _queue_extra_pushes(self, actions: list[Action]) -> bool:
         """They go to the workers with the most children, because their sums then conflict."""

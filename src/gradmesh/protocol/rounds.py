@@ -1,0 +1,231 @@
+"""Takes a worker from each entry and term to the next."""
+
+import math
+from collections.abc import Iterable
+
+from gradmesh.errors import InputError
+from gradmesh.protocol.components import Components
+from gradmesh.protocol.consensus.roster import format_term
+from gradmesh.protocol.progress.follower import Follower, StartVerifier
+from gradmesh.protocol.reduce.context import RoundContext
+from gradmesh.protocol.reduce.deadlines import Subtree
+from gradmesh.protocol.reduce.proposals import ProposedEntry
+from gradmesh.protocol.roles import TermRoles
+from gradmesh.protocol.wire.actions import Log
+from gradmesh.protocol.wire.entries import Header
+from gradmesh.protocol.wire.masks import decode_mask
+from gradmesh.protocol.wire.records import Store
+
+
+class RoundKeeper:
+    """Has the current roles, and gives the parts their turns in a round.
+
+    Attributes:
+        progressed_at: When the log last got a new head.
+        needs_routes: Whether the next `update_routes` must consider the links again.
+        fetch_key: Set it to None if the follower may have a checkpoint to fetch or to install.
+    """
+
+    def __init__(
+        self, parts: Components, store: Store, verify_start: StartVerifier | None, now: float
+    ) -> None:
+        self._parts = parts
+        self.follower = Follower(
+            parts.job_log,
+            parts.verifier,
+            store,
+            parts.files,
+            verify_start,
+            parts.emit,
+            self._handle_head,
+        )
+        self.progressed_at, self.needs_routes = now, True
+        self.fetch_key: object = None
+        # An earlier process may have led this term, so this one does not.
+        self._start_term(now, may_lead=False)
+        parts.election.awaits_starts = self.roles.inbox.context.has_large_vectors
+        self.handle_amendments((), now)
+
+    @property
+    def subtree(self) -> Subtree:
+        parts = self._parts
+        router = self.roles.router
+        return Subtree(
+            router.subtree_mask,
+            router.lagging_mask | parts.training.is_lagging << parts.index,
+            router.silent_mask & ~self.roles.recent_mask,
+            router.rejoining_mask | parts.rejoin.is_active << parts.index,
+        )
+
+    def handle_amendments(self, signed_amendments: Iterable[bytes], now: float) -> None:
+        """Apply an operator's amendments. Raise ValueError as `apply_amendments` does."""
+        parts = self._parts
+        membership, version = parts.membership, parts.membership.version
+        try:
+            membership.apply_amendments(signed_amendments)
+        finally:
+            if membership.version > len(parts.committer.hard_state.amendments):
+                parts.committer.update_state(amendments=tuple(membership.signed_amendments))
+                parts.committer.request_sync()
+            if membership.version > version:
+                parts.apply_overrides()
+            if parts.index in membership.revoked_indexes:
+                parts.is_stopping = True
+            parts.election.update_term()
+            self.follow_term(now)
+
+    def follow_term(self, now: float) -> None:
+        """A process whose disk may be an old copy leads only a term that began after its start."""
+        parts = self._parts
+        election, hard_state = parts.election, parts.committer.hard_state
+        if election.term == self.roles.term:
+            return
+        self.roles.resign_leadership()
+        self.roles.watchdog.end_term(parts.log.head, now)
+        suspects = self.roles.router.suspects if self.roles.term > parts.log.head.term else set()
+        parts.committer.update_state(certificate=election.certificate)
+        is_first = hard_state.is_new and not parts.log.head.index
+        self._start_term(now, may_lead=hard_state.is_trusted or is_first or election.is_witnessed)
+        # A parent may have caused the failure of that term, and be planned for this one too.
+        self.roles.router.suspects |= suspects - {election.leader}
+        is_view_change = (
+            election.certificate.view_changes and election.certified_term == election.term
+        )
+        if is_view_change and not parts.is_final:
+            message = f"worker {election.leader} leads term {format_term(election.term)}"
+            parts.emit(Log("election", message))
+
+    def update_routes(self, now: float) -> None:
+        parts = self._parts
+        election = parts.election
+        self.follow_term(now)
+        while self.needs_routes or now >= election.deadline:
+            self.needs_routes, router = False, self.roles.router
+            parent, present_mask = router.parent, self.roles.inbox.context.present_mask
+            router.update_routes(now)
+            parts.links.mark_due(filter(None, [parent, *router.list_kept_links()]))
+            if router.parent and router.parent not in parts.links.live_links:
+                router.parent.needs_probe |= router.parent.asked_at == math.inf
+            proposed_term = election.proposed_term
+            election.check_path(router.path is not None or parts.is_final, present_mask, now)
+            if election.proposed_term and not proposed_term:
+                router.prepare_term(election.proposed_term, present_mask & ~(1 << election.leader))
+            self.follow_term(now)
+
+    def poll_learner(self, now: float) -> None:
+        parts = self._parts
+        router, training = self.roles.router, parts.training
+        if self.fetch_key != (key := (parts.log.head, len(parts.files.digests))):
+            self.fetch_key = key
+            sources = sorted(parts.links.live_links, key=lambda link: link is not router.parent)
+            self.follower.poll(sources, training.will_save_checkpoint, now)
+        is_fetching_base = self.follower.is_fetching_base
+        training.poll(self.roles.inbox.context, router, now, is_fetching_base=is_fetching_base)
+        if parts.is_over and (parts.replica.is_current or training.is_stalled):
+            parts.completion.read_result()
+
+    def poll_roles(self, now: float) -> None:
+        parts = self._parts
+        roles, context, network = self.roles, self.roles.inbox.context, parts.settings.network
+        if parts.is_over:
+            parts.is_stopping = parts.completion.may_exit(context.roster, parts.links, now)
+            if parts.is_final:
+                return
+        elif parts.index in parts.membership.former_members:
+            committed_roster = parts.verifier.rosters.get_roster(parts.committed_state.entry.term)
+            is_confirmed = parts.index in committed_roster.membership.former_members
+            is_abandoned = now >= self._term_started_at + network.start_timeout_seconds
+            parts.is_stopping = is_confirmed or (is_abandoned and not parts.links.live_links)
+        if context.term and (parts.training.is_lagging or parts.contributor.is_ready(context)):
+            contribution, reports = (
+                parts.contributor.select_contribution(context),
+                parts.replica.list_reports(),
+            )
+            parts.voter.cast_vote(context.term, context.head, contribution, reports)
+        parts.voter.release_votes(roles.inbox, now)
+        roles.poll(self.subtree, self.progressed_at + network.start_timeout_seconds, now)
+
+    def _create_context(self) -> RoundContext:
+        parts = self._parts
+        state, election = parts.state, parts.election
+        round_sum = state.header and state.header.round_sum
+        return RoundContext(
+            parts.settings,
+            parts.job_log.owner.parameter_count,
+            election.roster,
+            election.term,
+            state.entry,
+            state.plan,
+            state.clip_state,
+            state.voter_mask & ~state.clip_state.barred_mask,
+            decode_mask(round_sum.contributors) | decode_mask(round_sum.empty) if round_sum else 0,
+            decode_mask(round_sum.slow) if round_sum else 0,
+        )
+
+    def _start_term(self, now: float, *, may_lead: bool) -> None:
+        parts = self._parts
+        is_leader = may_lead and parts.election.leader == parts.index
+        self.roles = TermRoles(
+            parts.index,
+            self._create_context(),
+            parts.election,
+            parts.log,
+            parts.verifier,
+            parts.links,
+            parts.vectors,
+            parts.timeouts,
+            parts.checker,
+            parts.emit,
+            self._append_own_entry if is_leader else None,
+            now,
+        )
+        self.needs_routes, self._term_started_at = True, now
+
+    def _append_own_entry(self, proposed: ProposedEntry) -> None:
+        entry, total = proposed
+        self._parts.job_log.append_own_entry(
+            entry, total.round_input if total else None, self._handle_head
+        )
+
+    def _handle_head(self, now: float) -> None:
+        parts = self._parts
+        state = parts.state
+        self.progressed_at, parts.waits.is_waiting = now, False
+        parts.discovery.clear_masks()
+        parts.vectors.start_round(state.entry)
+        if finding := parts.voter.handle_head(parts.membership):
+            parts.notices.announce_finding(state.entry.index, finding)
+            parts.emit(Log("lost_commits", finding, is_warning=True))
+        if state.header and state.entry != parts.log.base:
+            self._observe_entry(state.header, now)
+            parts.election.follow_header(parts.log.get_item(state.entry.index).signed)
+        else:
+            for link in parts.links.live_links:
+                link.needs_packet = True
+        context, parent = self._create_context(), self.roles.router.parent
+        parts.checker.start_round(context, state.header, parent.peer if parent else None, now)
+        if parts.election.term == self.roles.term:
+            self.roles.start_round(context, now)
+            self.needs_routes |= bool(parent and parent.peer in self.roles.router.suspects)
+            self.needs_routes |= self.roles.router.restore_parent(state.entry.index, now)
+        self.follow_term(now)
+
+    def _observe_entry(self, header: Header, now: float) -> None:
+        parts = self._parts
+        if header.disputed_index is not None:
+            raise InputError(
+                f"the workers' states after entry {header.disputed_index} all differ, so none can "
+                "be trusted; make the optimizer's step and the loop's writes to the parameters "
+                "deterministic and independent of the worker's rows, and start a new job"
+            )
+        roles, has_pushed = self.roles, parts.voter.pushed_head == header.parent
+        present_mask = decode_mask(header.voters) & ~parts.state.clip_state.barred_mask
+        if header.term == roles.term:
+            if header.round_sum and has_pushed:
+                parts.timeouts.record_round(now - roles.inbox.started_at)
+            roles.inbox.record_duplicates(decode_mask(header.duplicates))
+            if not header.commits_parent:
+                slow_mask = decode_mask(header.round_sum.slow) if header.round_sum else 0
+                next_term = parts.election.find_next_term(present_mask & ~slow_mask)
+                roles.router.prepare_term(next_term, present_mask, slow_mask)
+            roles.watchdog.check_entry(header, present_mask, has_pushed=has_pushed)

@@ -1,0 +1,84 @@
+"""The periodic work of a node: it probes links, deletes checkpoints, and notices stalls."""
+
+import math
+from dataclasses import dataclass
+
+from gradmesh.protocol.components import Components
+from gradmesh.protocol.reduce.deadlines import scale_time
+from gradmesh.protocol.rounds import RoundKeeper
+from gradmesh.protocol.wire.masks import decode_mask
+
+TICKS_PER_TIMEOUT = 8
+
+
+@dataclass(slots=True)
+class Ticker:
+    """`deadline` is the time at which `handle_tick` is due."""
+
+    _parts: Components
+    _rounds: RoundKeeper
+    deadline: float
+
+    def handle_tick(self, now: float) -> None:
+        parts = self._parts
+        network, roles, discovery = parts.settings.network, self._rounds.roles, parts.discovery
+        tick_seconds = network.liveness_timeout_seconds / TICKS_PER_TIMEOUT
+        self.deadline = now + tick_seconds
+        self._rounds.needs_routes, self._rounds.fetch_key = True, None
+        parts.links.check_links(roles.router.list_kept_links(), now - tick_seconds, now)
+        parts.links.mark_due(parts.links.live_links)
+        roles.router.continue_search()
+        parts.committer.request_sync()
+        if (own_digests := parts.replica.list_own_digests()) is not None:
+            needed = [item.digest for item in self._rounds.follower.list_needed_checkpoints()]
+            parts.files.delete_checkpoints(needed + own_digests, now)
+        is_silent = now >= self._rounds.progressed_at + network.liveness_timeout_seconds
+        parts.waits.is_waiting = is_silent and not parts.is_final
+        parts.waits.update_state(roles, self._rounds.subtree, parts.completion.finished_mask, now)
+        if is_silent:
+            roles.router.restore_parent(parts.log.head.index, now)
+            discovery.update_masks(parts.log.head, is_recovering=parts.reported_round is None)
+        # `reachable_mask` grows by a hop in each tick, so a long round must not start a search.
+        is_slow = parts.waits.state.wait_reason in (None, "gradients", "stragglers")
+        is_searching = is_silent and (parts.is_final or not is_slow)
+        present_mask = discovery.reachable_mask if is_searching else parts.state.voter_mask
+        member_mask = 0
+        for mask in parts.verifier.rosters.list_member_masks(parts.committed_version, roles.term):
+            member_mask |= mask
+        if present_mask:
+            absent_mask = member_mask & ~(present_mask | parts.completion.finished_mask)
+            discovery.probe_workers(absent_mask, now)
+        if not parts.is_final:
+            self._check_progress(now)
+
+    def _check_progress(self, now: float) -> None:
+        parts = self._parts
+        roles, inbox, roster = self._rounds.roles, self._rounds.roles.inbox, parts.election.roster
+        if leader := roles.leader:
+            # A required worker that runs, but has no path to this leader, may have one to another.
+            connected_mask = roles.router.subtree_mask
+            stranded_mask = leader.required_mask & parts.discovery.reachable_mask & ~connected_mask
+            is_stranded = roles.watchdog.check_stranded_workers(stranded_mask)
+            can_certify = leader.can_certify(connected_mask) and not is_stranded
+            closed_at = min(leader.closed_at, parts.committer.started_at)
+            if roles.watchdog.must_resign(closed_at, now, can_certify=can_certify):
+                roles.resign_leadership()
+        elif arrival := inbox.find_arrival(1 << parts.index, 1):
+            # The other workers' gradients may have become as slow as this one's.
+            pushed_at = scale_time(inbox, max(arrival.time, parts.contributor.finished_at))
+            pushed_at = math.inf if parts.contributor.is_computing else pushed_at
+            roles.watchdog.check_progress(pushed_at, inbox.context.present_mask, now)
+        is_absent = not inbox.context.contributor_mask >> parts.index & 1
+        is_absent |= self._rounds.follower.is_fetching_base
+        timeout = parts.settings.network.liveness_timeout_seconds
+        parts.rejoin.update_state(
+            now,
+            is_absent=is_absent and roster.attacker_count > 0 and inbox.context.needs_totals,
+            is_able=parts.training.can_answer_within(timeout),
+        )
+        roles.watchdog.check_parent(parts.log.head, inbox.context.present_mask, now)
+        if parts.waits.is_waiting:
+            required_mask = decode_mask(parts.waits.state.required)
+            parts.notices.check_remaining_members(
+                roster, parts.discovery.reachable_mask, required_mask
+            )
