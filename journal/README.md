@@ -81,6 +81,9 @@ Begin with [that decision](replicated-log.md).
 - [Equal values, identifiers and bucket counts](key-encoding.md)
 - [Shuffling shards that do not fit in memory](shuffling.md)
 - [Shards that grow, and prefetching](growing-shards.md)
+- [Time windows, and new files without a scan of the old ones](time-windows.md)
+- [A shard of 2 TB](very-large-shards.md)
+- [Row weights, and shards in S3](row-weights-and-s3.md)
 - [The rows read are the table's rows](table-rows.md)
 - [Committed rows, and files that are not trained on](committed-rows.md)
 - [A worker recognizes its shard](shard-identity.md)
@@ -89,6 +92,7 @@ Begin with [that decision](replicated-log.md).
 ### Operation and verification
 
 - [Seeing a job without a central service](observability.md)
+- [Quality while a job runs](live-quality.md)
 - [The history checker](history-checker.md)
 - [Checking the replicated log without the core's code](checking-the-log.md)
 - [Fuzzing the replicated log](fuzzing-the-log.md)
