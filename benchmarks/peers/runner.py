@@ -21,7 +21,9 @@ from benchmarks.peers.trial import Directories, Trial, Worker, WorkerRecord
 
 _SAMPLE_SECONDS = 0.25
 # The local address, the peer's address and the bytes sent, in a line of `ss`.
-_CONNECTION_PATTERN = re.compile(r"(\S+:\d+) +(\S*?([\d.]+)\]?:\d+)\s.*\bbytes_sent:(\d+)")
+_CONNECTION_PATTERN = re.compile(
+    r"^\S+ +\d+ +\d+ +(\S+) +((?:\[::ffff:)?([\d.]+)\]?:\d+)\s.*? bytes_sent:(\d+)", re.MULTILINE
+)
 
 
 @contextmanager
