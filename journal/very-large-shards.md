@@ -19,6 +19,9 @@ A start also read every label, and `train` hashed every byte. The benchmark for 
 The last row mixes the threads with the cores. The first round gained only 5 s.
 The validation rows now come from the segment in use, which saves loading segment 0 for each change. I did not time that alone.
 
+With PyArrow's default row groups of 2^20 rows, 256 of them would make a segment of about 16 GiB, and a change holds four. Such a segment now has 64.
+That gave 15 GiB of disk and 101 s for a new file. I did not measure what the fewer row groups cost in loss.
+
 Scaling the sample's counts up would have broken the detection of identifiers, which compares distinct values with rows. The summary has both row counts instead.
 
 ## What remains

@@ -38,6 +38,14 @@ def test_burst_is_spread_on_both_sides_of_the_limits(
     np.testing.assert_allclose(labels[rows].reshape(4, -1).mean(axis=1), labels.mean(), rtol=0.3)
 
 
+def test_large_row_groups_do_not_make_large_segments(write_file):
+    """256 of these row groups correspond to 16 GiB."""
+    indexes = np.arange(768 * 4000)
+    path = write_file("a.parquet", {"row": indexes, "label": indexes % 2}, row_group_size=4000)
+    rows = read_epoch(path, 256_000)
+    assert len(np.unique(rows)) == 256_000 and len(np.unique(rows // 4000)) == 64
+
+
 @pytest.mark.parametrize(("name", "row_count"), [("a.csv", ROW_COUNT), ("a.parquet", 100_000)])
 def test_late_invalid_row_is_reported_with_its_number(write_file, name, row_count):
     columns = {"row": ["1"] * row_count + ["x"], "label": [1] * (row_count + 1)}

@@ -25,6 +25,8 @@ from gradmesh.data.values import parse_labels, parse_row_times
 
 # Neighboring rows resemble each other, so a segment's sampling error depends on its row groups.
 MIN_ROW_GROUP_COUNT = 256
+# A segment has fewer, down to this many, if it would exceed twice the size below.
+_MIN_LARGE_ROW_GROUP_COUNT = 64
 # The smallest mean size of a segment, in memory budgets.
 MIN_SEGMENT_BUDGETS = 32
 # By chance, a key with this many rows in one segment is almost never absent from another.
@@ -141,7 +143,8 @@ def plan_segments(
         """Two segments are cached at a time, so fewer than three save nothing."""
         max_count = int(row_count // (MIN_SEGMENT_BUDGETS * max_row_count))
         count = min(group_count // MIN_ROW_GROUP_COUNT, max_count)
-        return count if count > 2 else 1
+        bounded_count = min(group_count // _MIN_LARGE_ROW_GROUP_COUNT, max_count // 2)
+        return max(count, bounded_count) if count > 2 else 1
 
     if (segment_count := count_segments(len(groups), row_count)) == 1:
         return [], 1
