@@ -34,17 +34,30 @@ For overlap I tried a gradient one step ahead, for all tensors or the table alon
 
 `python -m benchmarks.peers.tune reference --system gradmesh --autocast`, with default settings. Seed 0 has the target 0.1371.
 
-| Rounds | Fresh batches | Lookahead | Loss |
-|---|---|---|---|
-| 22 | 4 | 0 | 0.1433 |
-| 22 | 4 | 10 | 0.1369 |
+| Seed | Rounds | Fresh batches | Lookahead | Loss |
+|---|---|---|---|---|
+| 0 | 22 | 4 | 0 | 0.1433 |
+| 0 | 22 | 4 | 10 | 0.1369 |
+| 1, whose target is 0.0989 | 24 | 4 | 9 | 0.0985 |
+| 1, with 8-bit dense values and 4-bit rows | 24 | 4 | 9 | 0.0985 |
+
+## The first real runs missed the target
+
+That last schedule ended at 0.0997 and 0.0999 on 48 machines, with as many rows. I suspected the rounding, hence the last row. But 12 real workers, which have no time limit, matched the lockstep, and 24 did not.
+
+The records then showed two backward passes in almost every gradient, where sites with many positives need five. The time limit reserves the same fraction for the work after its loop as in the previous task.
+That task was now a part of the lookahead, whose only pass follows the loop, so the next gradient ended at a third of its limit. A calibration had always had that effect.
+Only tasks with a limit now set the fraction. On 24 local workers without a lookahead, that changed the gradients cut to a quarter from 53 of 384 to 25, and the loss from 0.0929 to 0.0920, as without any limit.
+
+A cut is expensive, because every worker keeps its weight: a quarter of the rows has four times the variance. And it falls on the sites with the most positives, which keep the most rows.
+Raising the sampling's threshold instead would halve their time for about a third more variance. I did not build that. Such a worker must still report its time at the normal threshold, or the limit would only ever fall.
 
 ## Design
 
 - **The rows are additional.** If they were a part of `local_steps`, round 0 would have to compute all of them, and the time limit would depend on the last wait. As it is, a round's own work is unchanged,
   and a worker that was faster than the others now has a use for its idle time.
 - **The core schedules the parts,** on the learner's queue. A thread inside the learner would need no change of the protocol, but the simulator could not replay it, and an exit would have to join it.
-- **Normal priority.** A step waits for the part in progress. At a low priority, on a busy machine, that part could take seconds.
+- **Priority.** I left the parts at the normal one, because a step waits for the part in progress. On 48 machines they then delayed the exchange: 24 rounds took 52 s, and 40 s with a lower priority for the learner's thread.
 - **One wrapper for all learners.** A part is an ordinary gradient whose dense part is ignored, so built-in models get it too, and a module's buffers and writes need no new rule.
 - **The floor of the row rule** is divided by the most minibatches that a gradient can have. It stands for one row's gradient, and a lower one costs little.
 - **One epoch at most.** Tables overfit in a second one, so the default reads only what the smallest shard has to spare.

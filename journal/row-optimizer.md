@@ -174,6 +174,6 @@ On seven public sets, in lockstep, with 24 and 256 rounds and two seeds each:
 | The last layer's rate times 3 | -0.8% to +1.1%, and up to +10% for a module that overfits | Rejected |
 | Momentum 0.8 | -0.4% to +0.3%, and up to +3.4% | Rejected |
 | A sparse table's rate falls only in the last 5% | Up to +0.8% | Rejected |
-| Its floor times 0.3 | -0.05% to +0.1% | |
+| Its floor times 0.3 | -0.05% to +0.1% | Rejected: at full size, seed 1 ends at 0.09850 with it and without |
 
 The growing batch is not built. The lookahead has a part of its effect, since an untrained model's rows cost twice as much.

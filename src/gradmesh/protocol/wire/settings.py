@@ -58,9 +58,9 @@ class TrackingConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
     smoothing: Annotated[float, Meta(ge=0, lt=1)] = 0.9
     share_bits: Literal[4, 8, 16, 32, 64] | None = None
     table_bits: Literal[4, 8, 16, 32, 64] | None = None
-    # Shortens a job with long gradients and links by about a tenth. It is off because the model
-    # oscillates more, so the defence can clip honest sites. Turn it on if the exchange takes as
-    # long as a gradient, and nobody is named. journal/large-rounds.md
+    # Hides the exchange behind the next gradient. It is off because a short job then needs twice
+    # the rounds. Turn it on for a long job of a dense model whose exchange takes as long as its
+    # gradient. journal/lookahead.md
     overlap: bool = False
 
 
