@@ -10,17 +10,18 @@ import pytest
 import gradmesh
 from gradmesh.client.checkpoints import RetainedCheckpoint
 from tests.worker.test_restored_amendments import start_job, stop_workers
-from tests.workspace import HOLD_SECONDS, TRAIN
+from tests.workspace import HOLD_SECONDS, TRAIN, wait_until
 
 ROUNDS = 300
 
 
-def stop_run_at(workspace, round_number):
+def stop_run_at(workspace, round_number, needs_checkpoint=False):
     workspace.create_weight_job([2] * 3, ROUNDS, "local_steps = 1\n")
     workspace.set_step_seconds(3 * HOLD_SECONDS)
-    workspace.set_gate(round_number + 10)
+    workspace.set_gate(ROUNDS - 50 if needs_checkpoint else round_number + 10)
     process = workspace.start(*TRAIN)
     workspace.wait_for_round(round_number)
+    wait_until(lambda: not needs_checkpoint or gradmesh.list_checkpoints("run")[-1].round)
     gradmesh.stop_job("run")
     workspace.finish(process, exit_code=1)
     workspace.set_gate(None)
@@ -43,7 +44,7 @@ def test_the_command_that_revoke_prints_erases_the_worker(workspace):
 
 
 def test_a_stopped_run_restores_its_exact_state_and_reports_no_lower_round(workspace):
-    stop_run_at(workspace, 75)
+    stop_run_at(workspace, 75, needs_checkpoint=True)
     *_, checkpoint = workspace.run_json("checkpoints", "run")
     published_round = max(worker.round for worker in workspace.get_workers())
     assert 0 < checkpoint["round"] < published_round
@@ -96,7 +97,7 @@ def test_a_restore_of_a_checkpoint_that_was_discarded_meanwhile_fails(workspace,
 
 @pytest.mark.parametrize("is_applied", [False, True])
 def test_revoke_prints_no_checkpoint_that_a_restore_has_discarded(workspace, is_applied):
-    stop_run_at(workspace, 75)
+    stop_run_at(workspace, 75, needs_checkpoint=True)
     discarded_round = gradmesh.list_checkpoints("run")[-1].round
     gradmesh.restore_checkpoint("run", 0)
     if is_applied:

@@ -107,10 +107,12 @@ def test_a_key_without_effect_is_refused(workspace):
     assert RATE not in gradmesh.get_settings("kits")
 
 
-def test_an_own_loop_accepts_only_network_keys(workspace):
+def test_an_own_loop_accepts_only_the_keys_of_the_core(workspace):
     tables = '[model]\nkind = "external"\n' + create_site(workspace, 1)
     gradmesh.provision_job(workspace.write_file("job.toml", tables), "kits")
-    assert all(key.startswith("network.") for key in gradmesh.get_settings("kits"))
+    assert [key for key in gradmesh.get_settings("kits") if not key.startswith("network.")] == [
+        "training.max_repair_ratio"
+    ]
     with pytest.raises(gradmesh.InputError, match="your PyTorch loop"):
         gradmesh.change_settings("kits", {RATE: 0.5})
     with pytest.raises(gradmesh.InputError, match="your PyTorch loop"):

@@ -3,15 +3,20 @@
 from types import SimpleNamespace
 
 import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 
+from gradmesh.client.report import evaluate_holdout
 from gradmesh.data.batch import Batch
 from gradmesh.optimizers.config import TrainingConfig
 from gradmesh.optimizers.schedule import compute_learning_rate
 from gradmesh.protocol import MAX_ROUNDS, GradientTask, LearnerState, ProtocolSettings, Step
+from gradmesh.provisioning.preflight import check_job
 from gradmesh.training.layout import ParameterLayout, TensorSpec
 from gradmesh.training.learner import create_learner
 from gradmesh.training.moving_average import get_average
+from gradmesh.worker.job_worker import create_checked_trainer, create_sampler, create_worker_learner
 
 
 class RecordingTrainer:
@@ -86,3 +91,32 @@ def test_the_average_lags_by_half_of_the_decay_and_is_part_of_the_state():
     assert np.array_equal(restarted.average, learner.average)
     lag_rounds = (learner.average - learner.get_parameters()) / 0.5
     np.testing.assert_allclose(lag_rounds, 200, rtol=0.05)
+
+
+def test_a_continuous_network_does_not_memorize_rare_keys(tmp_path):
+    generator, row_count, key_count = np.random.default_rng(0), 150_000, 30_000
+    effects = generator.normal(0, 1, key_count)
+    for name in ("shard", "holdout"):
+        values, keys = (
+            generator.normal(size=row_count),
+            generator.integers(key_count, size=row_count),
+        )
+        labels = generator.logistic(size=row_count) < values + effects[keys] - 2
+        columns = {"value": values, "merchant": [f"m{key}" for key in keys], "label": labels}
+        pq.write_table(pa.table(columns), tmp_path / f"{name}.parquet")
+    tables = '[model]\nkind = "mlp"\n[training]\nmode = "continuous"\nvalidation_fraction = 0'
+    (tmp_path / "job.toml").write_text(f'data.shards = "shard.parquet"\n{tables}')
+    manifest = check_job(tmp_path / "job.toml").manifest
+    trainer, sampler = (
+        create_checked_trainer(manifest),
+        create_sampler(manifest, 0, tmp_path / "shard.parquet"),
+    )
+    learner, losses = create_worker_learner(manifest, trainer, sampler, row_count), []
+    for position in range(4000):
+        gradient = learner.compute_gradient(GradientTask(2 * position, 2, position))
+        learner.apply_step(Step(gradient.values, position, 0, tables=gradient.tables))
+        if position % 1000 == 999:
+            losses.append(
+                evaluate_holdout(manifest, learner.average, tmp_path / "holdout.parquet").log_loss
+            )
+    assert losses[-1] < 1.01 * min(losses)

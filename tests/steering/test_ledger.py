@@ -96,6 +96,15 @@ def test_an_extension_that_validates_worse_returns_to_the_former_result():
     assert [item for item in log.updates if isinstance(item, RestoreUpdate)] == [(result,)]
 
 
+@pytest.mark.parametrize(("ratio", "missing"), [(0, (2,)), (2, ())])
+def test_a_changed_limit_decides_on_the_repair_of_a_present_absence(ratio, missing):
+    log = JobLog(rounds=300, max_repair_ratio=2 - ratio)
+    log.append_rounds(50)
+    log.append_rounds(200, absent=[2])
+    log.append_amendment("set", overrides={"training.max_repair_ratio": ratio})
+    assert log.finish_job().missing_workers == missing
+
+
 def test_a_debt_from_a_higher_rate_is_repaid_or_named():
     log = JobLog(rounds=1000, has_row_owners=True)
     log.append_rounds(100)

@@ -21,7 +21,9 @@ from gradmesh.errors import InputError
 from gradmesh.job import Job, check_consistency
 from gradmesh.protocol import ROUNDS_KEY, Overrides
 
-_NETWORK_KEYS = [
+# No learner reads these, so they suit any model.
+_CORE_KEYS = [
+    "training.max_repair_ratio",
     "network.liveness_timeout_seconds",
     "network.start_timeout_seconds",
     "network.linger_seconds",
@@ -35,7 +37,7 @@ _KEYS = [
     "training.local_steps",
     "data.window",
     "data.label_delay",
-    *_NETWORK_KEYS,
+    *_CORE_KEYS,
 ]
 # A worker holds the rows of a round in memory, so a mistyped size would end every worker.
 _MAX_ROUND_ROW_COUNT = 2**24
@@ -161,13 +163,15 @@ def _resolve_key(cluster: Cluster, name: str) -> str:
 def _explain_refusal(cluster: Cluster, key: str) -> str:
     """Return why a change of `key` would have no effect in this job, or ""."""
     manifest = cluster.kit.manifest
-    if manifest.job.model.kind == "external" and key not in _NETWORK_KEYS:
+    if manifest.job.model.kind == "external" and key not in _CORE_KEYS:
         return (
             "your PyTorch loop has its own optimizer, schedule and batches; change them in the "
             "program, and start a new job from the saved model"
         )
     if key.startswith("data.") and manifest.job.data.time_column is None:
         return "the job has no data.time_column; start a new job with one"
+    if key == "training.max_repair_ratio" and manifest.job.training.is_continuous:
+        return "a continuous job repairs no absence"
     if key in manifest.fixed_keys:
         return (
             "the factory's own optimizer or scheduler does not follow that key; start a new job, "

@@ -9,6 +9,9 @@ from gradmesh.training.trainer import Trainer
 
 # The reciprocal variance of a Gaussian prior on each weight.
 _PRIOR_PRECISION = 8.0
+# An endlessly trained network memorizes rare keys, unless `l2` is near the standard error of the
+# mean label. This is the factor on that: journal/continuous-jobs.md compares values.
+_NOISE_FACTOR = 0.6
 
 
 def resolve_l2(
@@ -20,9 +23,11 @@ def resolve_l2(
 ) -> ModelConfig:
     """Set a penalty that grows with the epochs, unless validation limits the overfitting.
 
-    A custom `Trainer` chooses its own. So does a PyTorch module, except with early stopping.
+    A custom `Trainer` chooses its own. So does a PyTorch module, except with early stopping or
+    in a continuous job.
     """
-    has_default = training.early_stopping and isinstance(trainer, LearnerProvider)
+    has_own_end = not (training.early_stopping or training.is_continuous)
+    has_default = isinstance(trainer, LearnerProvider) and not has_own_end
     if model.l2 is not None or (model.factory and not has_default):
         return model
     row_count, epoch_count = encoding.effective_row_count, 1.0
@@ -31,4 +36,7 @@ def resolve_l2(
         epoch_count = max(1.0, training.horizon_rounds * round_row_count / row_count)
     built_in = replace(model, kind="mlp") if model.factory else model
     max_l2 = built_in.compute_l2(encoding.positive_rate, row_count)
-    return replace(model, l2=min(max_l2, _PRIOR_PRECISION * epoch_count**0.5 / row_count))
+    l2, rate = _PRIOR_PRECISION * epoch_count**0.5 / row_count, encoding.positive_rate
+    if training.is_continuous and built_in.kind == "mlp":
+        l2 = max(l2, _NOISE_FACTOR * (rate * (1 - rate) / row_count) ** 0.5)
+    return replace(model, l2=min(max_l2, l2))

@@ -99,7 +99,7 @@ def select_version(model: ModelProgress, best: ModelProgress) -> ModelProgress:
         account_bytes=accounts.tobytes(),
         position=model.position,
         max_position=model.position,
-        selected_position=best.position,
+        selected_position=best.selected_position or best.position,
     )
 
 

@@ -155,6 +155,7 @@ class ProtocolSettings(Struct, frozen=True, kw_only=True):
             local_steps=int(overrides.get("training.local_steps", self.local_steps)) * stride,
             batch_size=batch_size // stride,
             learning_rate=float(overrides.get("training.learning_rate", self.learning_rate)),
+            max_repair_ratio=overrides.get("training.max_repair_ratio", self.max_repair_ratio),
             network=override_table(self.network, "network", overrides),
         )
 
