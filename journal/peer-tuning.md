@@ -110,3 +110,22 @@ On seeds 1 and 2, whose target is 0.0879, Adam at 44 x 2 ends at 0.0890 and 0.08
 The targets are still those of the first settings.
 
 At full size a trial takes 15 minutes of a core, so each schedule in row-optimizer.md had one setting, scaled from `reduced`. DiLoCo was not tuned again.
+
+## Muon and sampled negatives
+
+The peers of the first 48-machine runs were too weak in two ways. Dropping most negative rows is common practice, and needs none of our code. And Muon, which only tied with Adam in long schedules, is far ahead in short ones.
+`torch.optim.Muon` multiplies in bfloat16, for which AVX2 has no instruction, so the peers have a copy in float32.
+
+A coordinate search of 20 trials, with 6 workers and a sixteenth of the model at 32 x 8 and seed 0, raised Muon's rate to 0.2 and the table's to 0.2. At 24 x 10, Adam ended at 0.1437, Muon before that search at 0.1293, and our defaults at 0.1277.
+These are all trials at full size. They take 11 to 15 minutes of a core, so there was no search, and a peer may have more to gain. Seed 1 has the target 0.0989, and seed 0 has 0.1371.
+
+| System | Rows | Schedule | Seed | Loss |
+|---|---|---|---|---|
+| **Muon** | 30% of the negatives | 34 x 8 | 1 | 0.09854 |
+| gradmesh's optimizer | The same | 34 x 8 | 1 | 0.09838 |
+| Muon | 20% of the negatives | 26 x 12 | 1 | 0.09936 |
+| Muon | Our sampling, and a lookahead of 8 | 26 x 4 | 0 | 0.13839 |
+| Muon at half of both rates | Our sampling, and a lookahead of 6 | 32 x 4 | 1 | 0.10130 |
+| **DiLoCo,** with Adam and 4 steps | 30% of the negatives | 25 x 4 x 3 | 1 | 0.09851 |
+
+The first two rows are the optimizer's own contribution: our defaults equal a tuned Muon, within about a twentieth of the rows. DiLoCo's settings are scaled from `reduced`, and its one trial reached the target.
