@@ -1,6 +1,6 @@
 # Independent check of continuous jobs, steering and time windows
 
-The tester wrote none of the code, and used only the manual and the command line. The runs used commits a31b2235 to cac2fcb6, on three cores of a busy machine.
+The tester wrote none of the code, and used only the manual and the command line. The runs used commits a31b2235 to 94e5d98e, on three cores of a busy machine.
 Most scenarios ran once or twice, so a pass is weak evidence against rare races.
 
 ## Method
@@ -27,7 +27,7 @@ The faults were SIGKILL of one or all workers, SIGSTOP, partitions, and disks th
 | Bad values change nothing | Held | 21 inputs gave exit code 2 with the cause |
 | `finish` decays the rate, and a repetition does not move the end | Held | Exactly `decay_rounds` linear steps, beside a killed worker and a lost disk. A finished job was extended |
 | `export` writes the moving average, with its verdict | Held after finding 3 | The average's weights fall monotonically, with a mean age of 52 steps for `decay_rounds = 120`. Corrupt copies and kills during a download of 40 million parameters changed nothing |
-| An export is within 1% of a decayed job | Held for logistic regression; finding 5 | 0.31314 against 0.31316 after `finish`, among 20 defended workers |
+| An export is within 1% of a decayed job | Held after finding 5 | 0.31314 against 0.31316 after `finish` for logistic regression among 20 defended workers, and 0.4023 against 0.4020 for an MLP with a sparse table |
 | A window selects exactly its rows | Held after finding 2 | Four time formats, seven daily files with a fault each, and three changes by `set` |
 | No repair discards training that it cannot repeat | **Failed**, then held | Finding 1 |
 | Live quality is that of rows that were never trained on | Held after finding 4 | Row count, log loss, AUC and both rates equal scikit-learn's to four digits |
@@ -48,7 +48,7 @@ Not checked: S3, proxies, read-only mounts, Prometheus and its alerts, attackers
 | 2 | One row with a date 76 days ahead became a worker's whole window. It had a quarter of the objective, and the audit passed | Fixed, and run again |
 | 3 | After a confirmed `restore`, `export` reached only workers that lacked it. It wrote the discarded model, with exit code 0 and a passed audit | Fixed, and run again |
 | 4 | `status` showed the initial model's loss of 0.72 for 2,300 rounds, while the export had 0.37. One slow scoring pass had set a pause of 100 times its length | Fixed, and run again |
-| 5 | A default continuous MLP with 100,000 keys overfitted: 0.396 at round 960, and 0.428 after `finish` at round 4,423. The default fixed job had 0.400 | STATE5 |
+| 5 | A default continuous MLP with 100,000 keys overfitted: 0.396 at round 960, and 0.428 after `finish` at round 4,423. The default fixed job had 0.400 | Fixed by a higher default `l2`. Run again, it ended at 0.402 |
 | 6 | `set batch_size` ended every worker with an `IndexError`, because two changes had landed together | Already fixed when it was found |
 
 ## Wrong guesses
