@@ -56,6 +56,7 @@ Begin with [that decision](replicated-log.md).
 - [The memory and the start of 1,000 workers](worker-memory.md)
 - [Many workers on few cores](overload.md)
 - [The CPU time of a local step](local-steps.md)
+- [Striped pulls](striped-pulls.md)
 
 ### Training
 
@@ -67,6 +68,7 @@ Begin with [that decision](replicated-log.md).
 - [Early stopping selected on a handful of positives](early-stopping-evidence.md)
 - [A row's validation role follows from its identity](validation-roles.md)
 - [A warm start inherits the encoding](warm-start.md)
+- [Waiting workers read more rows for the sparse tables](lookahead.md)
 
 ### PyTorch
 
@@ -81,21 +83,21 @@ Begin with [that decision](replicated-log.md).
 - [Equal values, identifiers and bucket counts](key-encoding.md)
 - [Shuffling shards that do not fit in memory](shuffling.md)
 - [Shards that grow, and prefetching](growing-shards.md)
-- [Time windows, and new files without a scan of the old ones](time-windows.md)
-- [A shard of 2 TB](very-large-shards.md)
-- [Row weights, and shards in S3](row-weights-and-s3.md)
 - [The rows read are the table's rows](table-rows.md)
 - [Committed rows, and files that are not trained on](committed-rows.md)
 - [A worker recognizes its shard](shard-identity.md)
 - [What statistics and histogram files reveal](private-summaries.md)
+- [Time windows, and new files without a scan of the old ones](time-windows.md)
+- [A shard of 2 TB](very-large-shards.md)
+- [Row weights, and shards in S3](row-weights-and-s3.md)
 
 ### Operation and verification
 
 - [Seeing a job without a central service](observability.md)
-- [Quality while a job runs](live-quality.md)
 - [The history checker](history-checker.md)
 - [Checking the replicated log without the core's code](checking-the-log.md)
 - [Fuzzing the replicated log](fuzzing-the-log.md)
+- [Quality while a job runs](live-quality.md)
 
 ## Checks and measurements
 
@@ -120,6 +122,7 @@ Begin with [that decision](replicated-log.md).
 - [The order of a shard's rows does not change the model](row-order-check.md)
 - [Short jobs and `sgd` end unconverged](unconverged-jobs.md)
 - [The tests that the rewrite of the core removed](removed-tests.md)
+- [Independent check of continuous jobs, steering and time windows](third-promise-check.md)
 - [What became of the known issues of release 0.5.0](known-issues-of-0.5.0.md)
 
 ## Superseded designs
