@@ -79,6 +79,7 @@ class Leader:
         self._cosigners = context.roster.list_cosigners(context.term)
         self._round_deadline = RoundDeadline(inbox, links)
         self._late_masks = deque([0], maxlen=_LATE_ROUND_COUNT)
+        self._missed_mask = self._returned_count = 0
         self.start_round()
 
     def start_round(self) -> None:
@@ -195,6 +196,7 @@ class Leader:
         inbox, context = self._inbox, self._inbox.context
         self.closed_at, self.deadline, self.wait_reason = now, math.inf, "gradients"
         self._is_slow = self._watchdog.must_hand_over(self._round_deadline.close_round(now))
+        self._is_slow |= self._has_outdated_tree()
         pushes = inbox.list_pushes(self._index, self._router.children)
         selected, duplicate_mask = select_pushes(pushes)
         if context.has_large_vectors and not duplicate_mask:
@@ -209,6 +211,15 @@ class Leader:
         run = partial(create_entry, closed.pushes, context, closed.next_term)
         self._emit(Compute("vectors", run, partial(self._finish_entry, closed)))
         self._links.mark_due(self._find_cosigner_links().values())
+
+    def _has_outdated_tree(self) -> bool:
+        """Workers that return together take any parent, so a new term follows once all are back."""
+        context, previous_count = self._inbox.context, self._returned_count
+        if not (context.has_large_vectors and context.contributor_mask):
+            return False
+        self._missed_mask |= ~context.contributor_mask
+        self._returned_count = (self._missed_mask & context.contributor_mask).bit_count()
+        return 0 < context.roster.attacker_count < self._returned_count <= previous_count
 
     def _select_next_term(self, votes: dict[int, Vote]) -> int | None:
         """Hand over to a leader that this one can dial, and so remains connected to."""
