@@ -2,6 +2,7 @@
 
 import math
 import time
+from collections.abc import Sequence
 from itertools import pairwise
 
 import torch
@@ -67,7 +68,10 @@ def compute_loss(model: nn.Module, rows: Rows) -> Tensor:
 
 
 @torch.no_grad()
-def compute_holdout_loss(model: nn.Module, task: Task) -> float:
-    """Return the mean over workers of the log loss, in expectation over the labels."""
-    losses = [compute_loss(model, rows) for rows in Distribution(task).generate_holdout()]
+def compute_holdout_loss(
+    model: nn.Module, task: Task, attacker_indexes: Sequence[int] = ()
+) -> float:
+    """Return the mean over honest workers of the log loss, in expectation over the labels."""
+    holdouts = enumerate(Distribution(task).generate_holdout())
+    losses = [compute_loss(model, rows) for i, rows in holdouts if i not in attacker_indexes]
     return float(torch.stack(losses).mean())

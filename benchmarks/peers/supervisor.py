@@ -92,5 +92,7 @@ def _run_worker(worker: Worker) -> None:
         digest.update(parameter.detach().numpy())
     worker.record.model_digest = digest.hexdigest()
     if worker.index == 0:
-        worker.record.loss = compute_holdout_loss(model, worker.trial.task)
+        worker.record.loss = compute_holdout_loss(
+            model, worker.trial.task, worker.trial.attacker_indexes
+        )
     worker.save_record()

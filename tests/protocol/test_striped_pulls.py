@@ -12,11 +12,12 @@ from gradmesh.protocol.wire import vectors
 from gradmesh.protocol.wire.messages import StripeState, VectorStripe, encode_packet
 from gradmesh.protocol.wire.signatures import compute_digest
 from gradmesh.simulation.bandwidth import BandwidthModel
-from gradmesh.simulation.faults.failures import Kill, Slow
+from gradmesh.simulation.faults.failures import Kill, Partition, Slow
 from gradmesh.simulation.scenario import Timing
 from gradmesh.simulation.simulator import Simulator
 from gradmesh.simulation.weight_test import create_topology
 from tests.protocol.cluster import (
+    apply_fault,
     assert_equal_weights,
     count_rounds,
     create_simulator,
@@ -146,3 +147,20 @@ def test_children_return_to_a_head_that_starts_late():
     simulator.remove_fault(last_fault)
     simulator.run_until_finished()
     assert_equal_weights(simulator)
+
+
+def test_a_site_that_was_cut_off_soon_sends_one_sum_again():
+    simulator = create_simulator(
+        create_topology([6] * 4),
+        settings=create_large_settings(400, reroute_rounds=1000),
+        timing=Timing(round_seconds=0.5),
+    )
+    run_to_position(simulator, 4)
+    site = (find_newest_node(simulator).election.leader // 6 + 1) % 4
+    apply_fault(simulator, Partition(sites=(f"site-{site}",)), 8)
+    term = find_newest_node(simulator).roles.term
+    simulator.queue.run_for(8)
+    nodes = list_nodes(simulator)
+    assert min(node.roles.term for node in nodes) > term
+    parents = {n.index: n.roles.router.parent.peer for n in nodes if n.roles.router.parent}
+    assert sum(index // 6 != parent // 6 for index, parent in parents.items()) == 3
