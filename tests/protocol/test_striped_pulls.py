@@ -157,7 +157,7 @@ def test_a_site_that_was_cut_off_soon_sends_one_sum_again():
     )
     run_to_position(simulator, 4)
     site = (find_newest_node(simulator).election.leader // 6 + 1) % 4
-    apply_fault(simulator, Partition(sites=(f"site-{site}",)), 8)
+    apply_fault(simulator, Partition(workers=tuple(range(6 * site, 6 * site + 6))), 8)
     term = find_newest_node(simulator).roles.term
     simulator.queue.run_for(8)
     nodes = list_nodes(simulator)
