@@ -213,6 +213,15 @@ def test_under_churn_a_long_repair_needs_enough_weight_or_the_operators_ratio(
     assert is_repaired or log.ledger.extension_rounds <= 1000 * (max_repair_ratio or 0)
 
 
+def test_the_repair_of_an_outage_is_not_lengthened_for_one_long_absence():
+    log = JobLog(200, has_row_owners=True)
+    for index in range(3):
+        log.append_rounds(1, [index])
+    log.append_rounds(800, [7])
+    log.append_rounds(150, range(7, 40), has_expired_rows=True)
+    assert log.finish_job().missing_workers == (7,) and log.ledger.extension_rounds < 200
+
+
 def test_earlier_churn_does_not_prevent_the_restore_of_a_custom_models_late_absence():
     log = JobLog(30)
     for index in range(3):

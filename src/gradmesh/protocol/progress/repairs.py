@@ -7,26 +7,19 @@ workers at once. journal/absence-rules.md compares the alternatives.
 from collections.abc import Iterator, Sequence
 from itertools import zip_longest
 
-import numpy as np
-from numpy.typing import NDArray
-
 from gradmesh.protocol.progress.accounts import (
-    MAX_MISSED_FRACTION,
-    OUTAGE_FRACTION,
     RECENT_DISCOUNT,
     TARGET_TOLERANCE,
     WEIGHT_TOLERANCE,
     ModelProgress,
     find_decay_position,
-    sum_weights,
 )
 from gradmesh.protocol.progress.ledger import Ledger
+from gradmesh.protocol.progress.needs import ScheduleNeeds
 from gradmesh.protocol.progress.participation import find_reliable_workers, is_small_job
-from gradmesh.protocol.progress.repayment import RepaymentPlanner
 from gradmesh.protocol.progress.retention import Snapshot
 from gradmesh.protocol.progress.schedule import (
     count_last_part_rounds,
-    find_position,
     sum_remaining_factors,
 )
 from gradmesh.protocol.progress.tables import Flags, Table
@@ -72,7 +65,7 @@ class RepairPlanner:
         self._is_small_job = is_small_job(workers)
         self._needs_restores = self._is_small_job and ledger.is_strict
         self._is_last_round = self._model.position == settings.rounds
-        self._repayment = RepaymentPlanner(ledger, workers, settings)
+        self._needs = ScheduleNeeds(ledger, workers, settings)
         ratio, minor_ratio = _MAX_REPAIR_RATIO, _MINOR_REPAIR_RATIO
         if settings.max_repair_ratio is not None:
             ratio = minor_ratio = settings.max_repair_ratio
@@ -84,7 +77,9 @@ class RepairPlanner:
         self._max_rounds = limit - ledger.repair_rounds
         self._max_minor_rounds = max(0, int(minor_ratio * settings.rounds) - ledger.repair_rounds)
         if ledger.has_churn:
-            is_present = is_present & ~self._find_costly_workers()
+            is_present = is_present & ~self._needs.find_outliers(
+                self._is_present, self._max_minor_rounds
+            )
         self._is_candidate = is_present & workers["is_member"] & workers["is_expected"]
         self.is_claimant: Flags = self._is_candidate
         if ledger.is_strict or not self._is_small_job:
@@ -94,7 +89,7 @@ class RepairPlanner:
         """Return the checkpoint to restore, or None for an extension, and the added rounds."""
         snapshot, round_count = self._select_repair(restore_points, self.is_claimant)
         # Some worker has always just returned, so repairs of the last steps would not end.
-        if self._ledger.has_steady_churn and not self._has_major_need():
+        if self._ledger.has_steady_churn and not self._needs.has_major_need(self.is_claimant):
             return (snapshot, round_count) if round_count <= self._max_minor_rounds else (None, 0)
         if round_count or not self._is_last_round:
             return snapshot, round_count
@@ -118,7 +113,7 @@ class RepairPlanner:
         """
         position, max_step_count = self._model.position, self._is_last_round * _MAX_SETTLING_STEPS
         limit, target = (
-            self._find_position(is_claimant, tolerance, max_step_count)
+            self._needs.find_position(is_claimant, tolerance, max_step_count)
             for tolerance in (WEIGHT_TOLERANCE, TARGET_TOLERANCE)
         )
         return max(0, min(self._max_rounds, position - target)) if limit < position else 0
@@ -171,62 +166,11 @@ class RepairPlanner:
                 return True
         # To repair every such deficit would cost a tenth of a job with churn.
         ratio = model.accounts["unprotected_deficit"][is_claimant].max() / WEIGHT_TOLERANCE
-        is_isolated = (
-            np.count_nonzero(model.accounts["missed_count"] - saved.accounts["missed_count"]) == 1
-        )
+        is_isolated = (model.accounts["missed_count"] > saved.accounts["missed_count"]).sum() == 1
         if is_isolated and find_decay_position(ratio, 0, settings) < model.position:
             return True
-        position = self._find_position(is_claimant, WEIGHT_TOLERANCE, settings.rounds)
+        position = self._needs.find_position(is_claimant, WEIGHT_TOLERANCE, settings.rounds)
         extension_count = model.position - position
         # Only an extension also serves later absences, from the same limited rounds.
         is_extension_preferred = ledger.has_churn or (ledger.is_strict and not self._is_small_job)
         return extension_count >= step_count * (2 if is_extension_preferred else 0.5)
-
-    def _find_costly_workers(self) -> Flags:
-        """Select those that need more than a minor repair, if they have little weight together."""
-        workers, position = self._workers, max(0, self._model.position - self._max_minor_rounds)
-        available = sum_remaining_factors(self._settings, position)
-        is_costly: Flags = self._is_present & (
-            self._compute_factor_sums(WEIGHT_TOLERANCE) > available
-        )
-        max_weight = WEIGHT_TOLERANCE * sum_weights(workers, workers["is_member"])
-        is_costly &= sum_weights(workers, is_costly) < max_weight
-        return is_costly
-
-    def _compute_factor_sums(self, tolerance: float) -> NDArray[np.float64]:
-        """Return the sum of the schedule's factors that each worker needs for its weight."""
-        model, excused = self._model, (not self._ledger.is_strict) * MAX_MISSED_FRACTION
-        unscheduled = sum_remaining_factors(self._settings, model.max_position)
-        excess = (model.accounts["missed_rate"] - model.extension_rate) / model.peak_rate
-        excess -= (tolerance + excused) * (model.scheduled_factor + unscheduled)
-        debt_sums = self._repayment.compute_factor_sums(tolerance)
-        debt_sums += self._repayment.unused_factor_sum * (debt_sums > 0)
-        factor_sums: NDArray[np.float64] = np.maximum(
-            debt_sums, (excess + unscheduled) * (excess > 0)
-        )
-        return factor_sums
-
-    def _find_position(self, is_claimant: Flags, tolerance: float, max_step_count: int) -> int:
-        """Return the last position from which the schedule brings all within `tolerance`."""
-        settings, accounts = self._settings, self._model.accounts
-        # A deficit only decays, so only a strict job pays for a margin.
-        max_deficit = tolerance if self._ledger.is_strict else WEIGHT_TOLERANCE
-        deficits = np.array([accounts["deficit"], accounts["recent_deficit"]])
-        deficits = deficits.max(axis=1, initial=0, where=is_claimant)
-        ratio, recent_ratio = (deficits / max_deficit * (deficits > WEIGHT_TOLERANCE)).tolist()
-        factor_sum = self._compute_factor_sums(tolerance).max(initial=0, where=is_claimant)
-        return min(
-            find_position(settings, factor_sum) if factor_sum > 0 else settings.rounds,
-            find_decay_position(ratio, 0, settings),
-            max(find_decay_position(0, recent_ratio, settings), settings.rounds - max_step_count),
-        )
-
-    def _has_major_need(self) -> bool:
-        """Return whether a claimant would lack over 10%, or the claimants have had an outage."""
-        model, workers, is_claimant = self._model, self._workers, self.is_claimant
-        available = sum_remaining_factors(self._settings, model.position)
-        available = max(available, self._repayment.unused_factor_sum)
-        if (self._compute_factor_sums(OUTAGE_FRACTION)[is_claimant] > available).any():
-            return True
-        weight = sum_weights(workers, is_claimant & (model.accounts["deficit"] > WEIGHT_TOLERANCE))
-        return weight > OUTAGE_FRACTION * sum_weights(workers, workers["is_member"])
