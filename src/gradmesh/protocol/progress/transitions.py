@@ -154,7 +154,9 @@ class _TransitionBuilder:
                 ledger.expected_repair_rounds = self._count_repair_rounds(
                     self._workers["is_member"]
                 )
-                if ledger.is_strict and ledger.repair_rounds:
+                if ledger.repair_rounds and not (
+                    settings.has_row_owners or ledger.has_steady_churn
+                ):
                     planner = self._create_planner(parts.is_contributing)
                     ledger.required = encode_mask(pack_mask(planner.find_required_workers()))
 
@@ -362,8 +364,10 @@ class _TransitionBuilder:
         ledger.overlap_count += 0 < weight <= max_weight
         if self._settings.has_row_owners:
             ledger.churn_count += weight > 0
+        # An unknown model stays strict for as long as its repairs can succeed.
+        elif is_small_job(workers):
+            ledger.churn_count = max(ledger.churn_count, ledger.overlap_count)
         else:
-            # An unknown model stays strict for as long as its repairs can succeed.
             weight = sum_weights(workers, is_absent & (workers["missed_count"] == 0))
             ledger.churn_count += 0 < weight <= max_weight
 
