@@ -172,5 +172,5 @@ class RepairPlanner:
         position = self._needs.find_position(is_claimant, WEIGHT_TOLERANCE, settings.rounds)
         extension_count = model.position - position
         # Only an extension also serves later absences, from the same limited rounds.
-        is_extension_preferred = ledger.has_churn or (ledger.is_strict and not self._is_small_job)
+        is_extension_preferred = not self._is_small_job and (ledger.has_churn or ledger.is_strict)
         return extension_count >= step_count * (2 if is_extension_preferred else 0.5)

@@ -33,7 +33,8 @@ _REPAYMENT_MARGIN = 2
 class RepaymentPlanner:
     """A worker's *surplus* is its weight factor minus 1.
 
-    One above 1 must shift a step less than an outage does, as must all together in the last part.
+    One above 1 must shift a step less than an outage does, and in the last part all together
+    no more than that or the largest one.
     They end early enough for a model that converges quickly to return to the objective's optimum.
 
     Attributes:
@@ -74,8 +75,9 @@ class RepaymentPlanner:
         surpluses = _SURPLUS_UNIT * np.minimum(counts, debts // factor)
         surpluses = np.minimum(surpluses, self._max_surpluses)
         if is_last_part(settings, position):
-            fraction = math.fsum((surpluses * self._fractions)[self._is_present].tolist())
-            surpluses *= OUTAGE_FRACTION / max(OUTAGE_FRACTION, fraction)
+            shifts = (surpluses * self._fractions)[self._is_present].tolist()
+            limit = max([OUTAGE_FRACTION, *shifts])
+            surpluses *= limit / max(limit, math.fsum(shifts))
         indexes = np.flatnonzero(surpluses)
         return dict(zip(indexes.tolist(), (1 + surpluses[indexes]).tolist(), strict=True))
 
