@@ -26,6 +26,7 @@ Begin with [that decision](replicated-log.md).
 - [The start timeout gave a vote to an empty or restored disk](vote-after-disk-loss.md)
 - [Resuming three log formats on the replicated log](start-checkpoints.md)
 - [Changing a deployed job without provisioning it again](renewal.md)
+- [Settings change by amendment](changed-settings.md)
 
 ### Absences and late workers
 
@@ -69,6 +70,7 @@ Begin with [that decision](replicated-log.md).
 - [A row's validation role follows from its identity](validation-roles.md)
 - [A warm start inherits the encoding](warm-start.md)
 - [Waiting workers read more rows for the sparse tables](lookahead.md)
+- [Continuous jobs: the average, the penalty, absences and the export](continuous-jobs.md)
 
 ### PyTorch
 

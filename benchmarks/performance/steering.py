@@ -1,4 +1,4 @@
-"""Times `export`, `status`, `set`, `members remove` and `finish` on a deployed continuous job.
+"""Times `export`, `set`, `members remove` and `finish` on a deployed continuous job.
 
 python -m benchmarks.performance.steering           # the default model
 python -m benchmarks.performance.steering --large   # examples/fraud_model.py, 40M parameters
@@ -84,7 +84,7 @@ def measure_job(workers, arguments):
     while not get_round():
         time.sleep(1)
     time_command(*export)
-    commands = {"nothing": (), "export": export, "status": ("status", "kits")}
+    commands = {"nothing": (), "export": export}
     paces, durations = ({name: [] for name in commands} for _ in range(2))
     for _ in range(arguments.repeats):
         print_resources(workers[0])
