@@ -81,7 +81,8 @@ class NoticeBoard:
         if failed_mask & self.find_workers("diverged"):
             raise DivergenceError(
                 f"training has diverged at workers {indexes}, and the others cannot continue; "
-                "lower training.learning_rate or standardize the features, and start a new job"
+                "lower training.learning_rate with `gradmesh set` and restore a checkpoint, or "
+                "standardize the features in a new job"
             )
         raise InputError(
             f"the model or the optimizer has failed at workers {indexes}, and the others cannot "

@@ -103,11 +103,13 @@ def _compute_gradient(
         if math.isfinite(magnitude):
             raise DivergenceError(
                 f"a gradient in round {task.position} has the weighted value {magnitude:g}, above "
-                f"the limit of {limit:g}; lower training.learning_rate, standardize the "
-                "features or divide the loss by a constant, and start a new job"
+                f"the limit of {limit:g}; lower training.learning_rate with `gradmesh set` and "
+                "restore a checkpoint; or, in a new job, standardize the features or divide the "
+                "loss by a constant"
             )
         task = replace(task, step_index=gradient.next_step_index)
     raise DivergenceError(
         f"{attempt_count} gradients in a row are non-finite in round {task.position}; lower "
-        "training.learning_rate or standardize the features, and start a new job"
+        "training.learning_rate with `gradmesh set` and restore a checkpoint, or standardize the "
+        "features in a new job"
     )
