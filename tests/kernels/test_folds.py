@@ -28,16 +28,14 @@ def test_a_fold_adds_each_scaled_row_of_a_share_with_a_sign(bits, width):
         np.zeros((3, 3, width), np.float32),
     )
     fold_rows(signs, RowMap(rows.indexes, np.arange(count), signs.ravel() + 1), signs + 1)
-    basis = find_basis(values.reshape(1, -1), width) if width > 4 else None
 
-    sums = fold_share(fold, rows, width, part, *shares, basis)
+    sums = fold_share(fold, rows, width, part, *shares)
 
     fold_rows(other, rows, values)
     scaled = values * rows.scales[:, None]
     np.add.at(expected, rows.targets, scaled * signs)
     np.testing.assert_allclose([fold, other], [expected] * 2, atol=1e-3)
-    bands = compute_band_products(scaled.reshape(1, -1), basis)[0, 0]
-    np.testing.assert_allclose(sums.energies, bands, atol=1e-4 * bands.sum())
+    assert sums.energy == pytest.approx((scaled**2).sum(), rel=1e-4)
     np.testing.assert_allclose(sums[1:], [(values**2).sum(), (values * model).sum()], atol=0.05)
     assert set(abs(signs.ravel())) == {1} and abs(signs.sum()) < 3 * count**0.5
 
@@ -75,7 +73,6 @@ def test_an_argument_that_exceeds_an_array_is_refused():
         lambda: fold_share(values, rows, 4, range(4), blocks),
         lambda: fold_share(values, rows, 4, range(8), blocks._replace(share=blocks.share[:-1])),
         lambda: fold_share(values, rows, 4, range(8), blocks, blocks._replace(size=7)),
-        lambda: fold_share(values, rows, 4, range(8), blocks, basis=values),
         lambda: fold_rows(values[:1], rows, values),
         lambda: fold_rows(values, rows._replace(targets=rows.targets - 1), values),
         lambda: fold_rows(values, rows, values[:1]),

@@ -36,18 +36,18 @@ class RowMap(NamedTuple):
 
 
 class FoldSums(NamedTuple):
-    """The scaled rows' energy in each band, and the unscaled ones' products with two vectors."""
+    """The scaled rows' energy, and the unscaled ones' products with two vectors."""
 
-    energies: Doubles
+    energy: float
     squared_length: float
     model_product: float
 
 
 def fold_rows(fold: Floats, rows: RowMap, values: Floats) -> FoldSums:
     """Add the scaled rows of `values` to `fold`. The model is `values` too."""
-    sums = np.zeros(BAND_COUNT + 2)
-    _native.fold_rows(fold, sums, *rows, None, values, values.shape[1])
-    return _split_sums(sums)
+    sums = np.zeros(len(FoldSums._fields))
+    _native.fold_rows(fold, sums, *rows, values, values.shape[1])
+    return FoldSums(*sums.tolist())
 
 
 def fold_share(
@@ -57,13 +57,12 @@ def fold_share(
     values: range,
     blocks: Blocks,
     model: Blocks | None = None,
-    basis: Floats | None = None,
 ) -> FoldSums:
     """As `fold_rows`, for the `values` of two shares, of which the last row may be shorter."""
-    sums, shares = np.zeros(BAND_COUNT + 2), (blocks.share, model.share if model else None)
+    sums, shares = np.zeros(len(FoldSums._fields)), (blocks.share, model.share if model else None)
     sizes = values.start, len(values), blocks.size, (model or blocks).size
-    _native.fold_share(fold, sums, *rows, basis, *shares, width, *sizes)
-    return _split_sums(sums)
+    _native.fold_share(fold, sums, *rows, *shares, width, *sizes)
+    return FoldSums(*sums.tolist())
 
 
 def map_in_threads(function: Callable[[int], _Result], count: int, size: int) -> list[_Result]:
@@ -86,14 +85,6 @@ def compute_band_products(values: Floats, basis: Floats | None) -> Doubles:
     """Return each row's products with itself and with the last row, in the shape (row, 2, band)."""
     products = np.zeros((len(values), 2, BAND_COUNT))
     _native.add_band_products(basis, np.ascontiguousarray(values), products)
-    return _separate_last_band(products)
-
-
-def _split_sums(sums: Doubles) -> FoldSums:
-    return FoldSums(_separate_last_band(sums[:BAND_COUNT]), *sums[BAND_COUNT:].tolist())
-
-
-def _separate_last_band(products: Doubles) -> Doubles:
-    """The kernels store the product over all directions there."""
+    # The kernel stores the product over all directions in the last band.
     products[..., -1] -= products[..., :-1].cumsum(axis=-1)[..., -1]
     return products

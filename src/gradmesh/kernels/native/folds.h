@@ -7,8 +7,8 @@
 #define BAND_COUNT (BASIS_SIZE + 1)
 #define BASIS_ITERATIONS 2
 #define SUM_LANES 8
-/* The energies in the bands, and the unscaled products with itself and with the model. */
-#define FOLD_SUM_COUNT (BAND_COUNT + 2)
+/* The scaled rows' energy, and the unscaled products with themselves and with the model. */
+#define FOLD_SUM_COUNT 3
 /* This many values of a push and of the model fit in the first-level cache. */
 #define FOLD_BUFFER_SIZE 2048
 /* A direction that keeps less of its squared length after orthogonalization is rounding noise. */
@@ -166,61 +166,38 @@ KERNEL void add_band_products(
 typedef struct {
     UnalignedFloat *fold;
     UnalignedDouble *sums;
-    const UnalignedFloat *scales, *basis;
+    const UnalignedFloat *scales;
     const UnalignedInt64 *indexes, *targets;
     ptrdiff_t count, width;
 } FoldedRows;
 
-/* Add row number `row` to its target, and store its products: with the first `basis_size` rows of
- * the basis, then from `BASIS_SIZE` on with itself and with `model`. That is one pass. */
-INLINE void fold_row(
-    float *products, FoldedRows rows, ptrdiff_t row, const UnalignedFloat *values,
-    const UnalignedFloat *model, int basis_size
-) {
-    uint64_t hash = (rows.indexes[row] + (uint64_t)1) * 0x9E3779B97F4A7C15;
-    hash = (hash ^ hash >> 30) * 0xBF58476D1CE4E5B9;
-    float scale = rows.scales[row] * (1 - (int)(hash >> 62 & 2));
-    UnalignedFloat *target = rows.fold + rows.targets[row] * rows.width;
-    const UnalignedFloat *basis = rows.basis;
-    ptrdiff_t start = 0, width = rows.width;
-    if (width >= SUM_LANES) {
-        Lanes sums[BASIS_SIZE] = {{0}}, own = {0}, cross = {0};
-        for (; start + SUM_LANES <= width; start += SUM_LANES) {
-            Lanes lanes = *(const Lanes *)(values + start);
-            for (int i = 0; i < basis_size; i++) {
-                sums[i] += lanes * *(const Lanes *)(basis + i * width + start);
-            }
-            own += lanes * lanes;
-            cross += lanes * *(const Lanes *)(model + start);
-            *(Lanes *)(target + start) += scale * lanes;
-        }
-        for (int i = 0; i < basis_size; i++) products[i] = add_lanes(&sums[i]);
-        products[BASIS_SIZE] = add_lanes(&own), products[BAND_COUNT] = add_lanes(&cross);
-    }
-    for (int count = width % SUM_LANES; count; count--, start++) {
-        float value = values[start];
-        for (int i = 0; i < basis_size; i++) products[i] += value * basis[i * width + start];
-        products[BASIS_SIZE] += value * value, products[BAND_COUNT] += value * model[start];
-        target[start] += scale * value;
-    }
-}
-
-/* Fold the rows in `range`, which `values` and `model` begin with. */
+/* Fold the rows in `range`, which `values` and `model` begin with. That is one pass. */
 KERNEL void fold_rows(
     FoldedRows rows, Range range, const UnalignedFloat *values, const UnalignedFloat *model
 ) {
     double sums[FOLD_SUM_COUNT] = {0};
     FOR_EACH_INDEX(row, range) {
-        float products[BAND_COUNT + 1] = {0};
-        double square = (double)rows.scales[row] * rows.scales[row];
-        if (rows.basis) {
-            fold_row(products, rows, row, values, model, BASIS_SIZE);
-            for (int i = 0; i < BASIS_SIZE; i++) sums[i] += square * products[i] * products[i];
-        } else {
-            fold_row(products, rows, row, values, model, 0);
+        uint64_t hash = (rows.indexes[row] + (uint64_t)1) * 0x9E3779B97F4A7C15;
+        hash = (hash ^ hash >> 30) * 0xBF58476D1CE4E5B9;
+        float scale = rows.scales[row] * (1 - (int)(hash >> 62 & 2)), square = 0, product = 0;
+        UnalignedFloat *target = rows.fold + rows.targets[row] * rows.width;
+        ptrdiff_t start = 0;
+        if (rows.width >= SUM_LANES) {
+            Lanes squares = {0}, products = {0};
+            for (; start + SUM_LANES <= rows.width; start += SUM_LANES) {
+                Lanes lanes = *(const Lanes *)(values + start);
+                squares += lanes * lanes;
+                products += lanes * *(const Lanes *)(model + start);
+                *(Lanes *)(target + start) += scale * lanes;
+            }
+            square = add_lanes(&squares), product = add_lanes(&products);
         }
-        sums[BASIS_SIZE] += square * products[BASIS_SIZE];
-        sums[BAND_COUNT] += products[BASIS_SIZE], sums[BAND_COUNT + 1] += products[BAND_COUNT];
+        for (int count = rows.width % SUM_LANES; count; count--, start++) {
+            float value = values[start];
+            square += value * value, product += value * model[start];
+            target[start] += scale * value;
+        }
+        sums[0] += (double)scale * scale * square, sums[1] += square, sums[2] += product;
         values += rows.width, model += rows.width;
     }
     for (int i = 0; i < FOLD_SUM_COUNT; i++) rows.sums[i] += sums[i];

@@ -353,18 +353,17 @@ BIND(add_band_products, "ffF") {
     Py_RETURN_NONE;
 }
 
-/* Parse the fold, the sums, the indexes, targets and scales of the rows, and the optional basis.
+/* Parse the fold, the sums, the indexes, targets and scales of the rows.
  * The result's `sums` is NULL unless they fit. */
 static FoldedRows create_folded_rows(const Vector *vectors, double width) {
     Vector fold = vectors[0], sums = vectors[1], indexes = vectors[2], targets = vectors[3];
-    Vector scales = vectors[4], basis = vectors[5];
+    Vector scales = vectors[4];
     bool is_valid = width >= 1 && width < 0x1p32 && fold.item_bytes == 4 && scales.item_bytes == 4 &&
                     sums.item_bytes == 8 && sums.size == FOLD_SUM_COUNT &&
-                    indexes.size == scales.size && targets.size == scales.size &&
-                    (!basis.data || basis.size == 2 * BASIS_SIZE * width);
+                    indexes.size == scales.size && targets.size == scales.size;
     if (!is_valid) return (FoldedRows){0};
     FoldedRows rows = {
-        (void *)fold.data, (void *)sums.data, (void *)scales.data, (void *)basis.data,
+        (void *)fold.data, (void *)sums.data, (void *)scales.data,
         (void *)indexes.data, (void *)targets.data, scales.size, width
     };
     for (ptrdiff_t row = 0, count = fold.size / rows.width; row < rows.count; row++) {
@@ -373,22 +372,22 @@ static FoldedRows create_folded_rows(const Vector *vectors, double width) {
     return rows;
 }
 
-BIND(fold_rows, "FFiifffn") {
+BIND(fold_rows, "FFiiffn") {
     FoldedRows rows = create_folded_rows(vectors, numbers[0]);
-    Vector values = vectors[6];
+    Vector values = vectors[5];
     REQUIRE(rows.sums && values.item_bytes == 4 && values.size / rows.width == rows.count);
     const UnalignedFloat *data = (void *)values.data;
     RUN(values.size, fold_rows(rows, (Range){0, rows.count}, data, data));
     Py_RETURN_NONE;
 }
 
-BIND(fold_share, "FFiiffbbnnnnn") {
+BIND(fold_share, "FFiifbbnnnnn") {
     FoldedRows rows = create_folded_rows(vectors, numbers[0]);
     double start = numbers[1], size = numbers[2];
     REQUIRE(rows.sums && start >= 0 && size >= 0 && start + size <= MIN(numbers[3], numbers[4]));
     REQUIRE(size == floor(size) && rows.count == ceil(size / rows.width));
-    Share share = create_share(vectors[6], numbers[3], BLOCK_SIZE, (Vector){0}), model = {0};
-    if (vectors[7].data) model = create_share(vectors[7], numbers[4], BLOCK_SIZE, (Vector){0});
+    Share share = create_share(vectors[5], numbers[3], BLOCK_SIZE, (Vector){0}), model = {0};
+    if (vectors[6].data) model = create_share(vectors[6], numbers[4], BLOCK_SIZE, (Vector){0});
     if (PyErr_Occurred()) return NULL;
     float *buffer = PyMem_Calloc(2 * count_buffered_rows(rows.width) * rows.width, sizeof(float));
     if (!buffer) return PyErr_NoMemory();

@@ -38,6 +38,8 @@ from gradmesh.protocol.wire.vectors import Calibration, Vector
 _FOLD_BITS, _MODEL_BITS = 16, 8
 # A new model changes fastest, so the interval doubles from the first value to the second.
 _MIN_INTERVAL_ROUNDS, _MAX_INTERVAL_ROUNDS = 4, 32
+# A larger copy of the model would slow the first rounds, in which no attack can enlarge it much.
+_MAX_EARLY_MODEL_SIZE = 1 << 20
 
 
 def needs_calibration(context: RoundContext) -> bool:
@@ -52,35 +54,43 @@ def needs_calibration(context: RoundContext) -> bool:
 def create_calibration(
     gradient: Gradient, model: FloatVector, context: RoundContext
 ) -> Calibration:
-    """`gradient` is that for the label 0. An infinite or huge value of `model` counts as 0."""
+    """`gradient` is that for the label 0."""
     assert gradient.values is not None
-    layout, tables = get_fold_layout(context), context.layout.tables
+    layout = get_fold_layout(context)
     bits = list_push_bits(TrackingConfig(), context.layout)
     encoded = encode_parts(gradient.values, gradient.tables, context.layout, bits)
     (fold,) = fold_vectors([encoded], [None], layout)
-    if gradient.buffer_slices:
+    is_early = context.plan.position < _MAX_INTERVAL_ROUNDS - _MIN_INTERVAL_ROUNDS
+    is_omitted = is_early and layout.model_size > _MAX_EARLY_MODEL_SIZE
+    model_share = b"" if is_omitted else _encode_model(model, gradient.buffer_slices, context)
+    vector = encode_vector(fold.values, _FOLD_BITS)
+    return Calibration(float(gradient.weight), vector.share, vector.shift, model_share)
+
+
+def _encode_model(model: FloatVector, buffers: Sequence[slice], context: RoundContext) -> Buffer:
+    """An infinite or huge value counts as 0, as do the `buffers`."""
+    tables = context.layout.tables
+    if buffers:
         model = model.copy()
-        for part in gradient.buffer_slices:
+        for part in buffers:
             model[part] = 0
     parts = [model[part] for part in context.layout.dense_slices]
-    for segment in (part.segment for part in layout.parts):
+    for segment in (part.segment for part in get_fold_layout(context).parts):
         if segment.table_number is not None:
             parts.append(tables[segment.table_number].view_rows(model)[segment.frequent_rows])
     values = np.concatenate(parts, axis=None) if tables else model
     if not compute_magnitude(values) < MAX_GRADIENT_VALUE:
         values = np.where(np.abs(values) < MAX_GRADIENT_VALUE, values, 0)
-    vector = encode_vector(fold.values, _FOLD_BITS)
-    model_share = encode_vector(values, _MODEL_BITS).share
-    return Calibration(float(gradient.weight), vector.share, vector.shift, model_share)
+    return encode_vector(values, _MODEL_BITS).share
 
 
 def check_calibration(calibration: Calibration, max_weight: float, layout: FoldLayout) -> None:
     if not 0 < calibration.weight <= max_weight:
         raise ValueError(f"a calibration has the weight {calibration.weight:g} of {max_weight:g}")
-    for share, size, bits in (
-        (calibration.share, layout.size, _FOLD_BITS),
-        (calibration.model_share, layout.model_size, _MODEL_BITS),
-    ):
+    shares = [(calibration.share, layout.size, _FOLD_BITS)]
+    if calibration.model_share:
+        shares.append((calibration.model_share, layout.model_size, _MODEL_BITS))
+    for share, size, bits in shares:
         check_share(share, size, (bits,))
         sketch_vector(Vector(share), size)
 
@@ -145,8 +155,11 @@ def _merge_models(parts: Sequence[Calibration], layout: FoldLayout) -> Buffer:
     groups: defaultdict[bytes, list[Calibration]] = defaultdict(list)
     for part in parts:
         groups[compute_digest(part.model_share)].append(part)
+    omitted_weight = math.fsum(part.weight for part in groups.pop(compute_digest(b""), []))
+    if 2 * omitted_weight > math.fsum(part.weight for part in parts):
+        return b""
     if len(groups) == 1:
-        return parts[0].model_share
+        return groups.popitem()[1][0].model_share
     size, vectors = layout.model_size, [Vector(group[0].model_share) for group in groups.values()]
     weights = [math.fsum(part.weight for part in group) for group in groups.values()]
     lengths = [math.sqrt(sum_squares(decode_mean(item, 1, size, np.float32))) for item in vectors]

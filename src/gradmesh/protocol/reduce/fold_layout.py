@@ -18,7 +18,7 @@ from gradmesh.protocol.wire.settings import TensorProfile
 # The fold of a tensor has this many values or rows of its frequent rows, and as many of the others.
 _FOLD_SIZE, _MIN_FOLD_ROWS = 1 << 13, 32
 # A tensor whose rows need no scale and no basis is folded in rows of this width.
-_UNIFORM_WIDTH = 32
+_UNIFORM_WIDTH = _FOLD_SIZE // _MIN_FOLD_ROWS
 # Multiplies a worker's values in the rows that another shard owns. journal/clip-for-each-key.md
 _FOREIGN_ROW_SCALE = 4
 _NO_OWNER = -1
@@ -92,7 +92,7 @@ class Part(NamedTuple):
 
 
 class Group(NamedTuple):
-    """A range of the fold: a matrix, a table, or all vectors. Only a matrix has a `width`."""
+    """A range of the fold: a matrix, a table, or all vectors. `width` is 0 without a basis."""
 
     values: slice
     width: int
@@ -193,9 +193,10 @@ def _join_vectors(tensors: tuple[TensorProfile, ...]) -> tuple[TensorProfile, ..
 
 
 def _is_matrix(tensor: TensorProfile) -> bool:
-    return tensor.is_table or tensor.is_sparse or _has_basis(tensor)
+    return tensor.is_table or tensor.is_sparse or min(tensor.row_count, tensor.width) > BASIS_SIZE
 
 
 def _has_basis(tensor: TensorProfile) -> bool:
-    is_table = tensor.is_table or tensor.is_sparse
-    return not is_table and min(tensor.row_count, tensor.width) > BASIS_SIZE
+    """Directions gain nothing in a folded matrix, where an attacker can cancel its bias."""
+    is_whole = tensor.row_count <= max(_MIN_FOLD_ROWS, _FOLD_SIZE // tensor.width)
+    return is_whole and _is_matrix(tensor) and not (tensor.is_table or tensor.is_sparse)

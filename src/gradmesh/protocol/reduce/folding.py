@@ -12,16 +12,14 @@ from gradmesh.kernels.folds import (
     Doubles,
     Floats,
     FoldSums,
-    RowMap,
     compute_band_products,
-    find_basis,
     fold_rows,
     fold_share,
     map_in_threads,
 )
 from gradmesh.kernels.shares import Blocks
 from gradmesh.protocol.reduce.blocks import decode_table
-from gradmesh.protocol.reduce.fold_layout import FoldLayout, Part, Segment
+from gradmesh.protocol.reduce.fold_layout import FoldLayout, Segment
 from gradmesh.protocol.wire.vectors import Rows, Vector
 
 # Above every honest value. Squares of this still have a sum in float32.
@@ -50,7 +48,6 @@ def fold_vectors(
     model_share: Buffer | None = None,
 ) -> list[Fold]:
     """For a vector that has a worker, the rows that other shards own count as longer."""
-    bases = [_estimate_basis(vectors, part, layout) for part in layout.parts]
     model = Blocks(model_share, layout.model_size) if model_share else None
 
     def fold_vector(index: int) -> Fold:
@@ -58,20 +55,18 @@ def fold_vectors(
         worker = worker if worker is not None and worker < layout.owner_count else None
         values, blocks = np.zeros(layout.size, np.float32), Blocks(vector.share, layout.dense_size)
         min_energies, squared_length, product = np.zeros((len(layout.groups), BAND_COUNT)), 0.0, 0.0
-        for (segment, offset, group, rows), basis in zip(layout.parts, bases, strict=True):
+        for segment, offset, group, rows in layout.parts:
             fold, part = (
                 values[offset : offset + segment.fold_size],
                 range(segment.start, segment.start + segment.size),
             )
             if segment.table_number is None:
-                sums = fold_share(
-                    fold, rows.scale_rows(worker), segment.width, part, blocks, model, basis
-                )
+                sums = fold_share(fold, rows.scale_rows(worker), segment.width, part, blocks, model)
             else:
                 sums = _fold_table(
                     fold, vector.tables[segment.table_number], segment, worker, model
                 )
-            min_energies[group] += sums.energies * segment.is_lossy
+            min_energies[group, -1] += sums.energy * segment.is_lossy
             squared_length += sums.squared_length
             product += sums.model_product
         unit = 2.0**vector.shift
@@ -81,21 +76,6 @@ def fold_vectors(
         return Fold(values, -product * unit, min_energies.ravel() * unit**2, length)
 
     return map_in_threads(fold_vector, len(vectors), layout.dense_size)
-
-
-def _estimate_basis(vectors: Sequence[Vector], part: Part, layout: FoldLayout) -> Floats | None:
-    """Return the directions of the first rows, for the energies of a matrix before folding."""
-    segment, count = part.segment, part.segment.shared_row_count
-    if not (segment.has_basis and segment.is_lossy):
-        return None
-    rows, values = (
-        RowMap._make(array[:count] for array in part.rows.rows),
-        range(segment.start, segment.start + count * segment.width),
-    )
-    samples = np.zeros((len(vectors), segment.fold_size), np.float32)
-    for sample, vector in zip(samples, vectors, strict=True):
-        fold_share(sample, rows, segment.width, values, Blocks(vector.share, layout.dense_size))
-    return find_basis(samples, segment.width)
 
 
 def _fold_table(

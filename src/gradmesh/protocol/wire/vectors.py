@@ -35,7 +35,8 @@ class Calibration(Struct, frozen=True, array_like=True):
         weight: The sum of those workers' weights.
         share: The fold of the gradient that their rows would have with the label 0, divided by
             `2**shift`.
-        model_share: The dense part of their parameters, then the frequent rows of each table.
+        model_share: The dense part of their parameters, then the frequent rows of each table. A
+            large one is empty in a job's first rounds.
         medians: Those of their zero-label gradients, in an aggregator's sum.
     """
 

@@ -48,7 +48,7 @@ def disguise_direction(
         bands = fold_map.estimate_bands(attacker.coalition.average_honest_gradients(task))
         lengths = [fold_map.compute_length(v, bands) for v in (direction, decoy)]
         direction = direction + lengths[0] / (lengths[1] or math.inf) * decoy
-    if calibration and attack.cancels_growth != "none":
+    if calibration and calibration.model_share and attack.cancels_growth != "none":
         model, indexes = np.zeros_like(direction), fold_map.model_indexes
         model[indexes] = decode_mean(Vector(calibration.model_share), 1, len(indexes), model.dtype)
         growth, correction = max(0.0, -float(direction @ model)), model / fold_map.factors**2
