@@ -150,18 +150,7 @@ def test_an_entry_needs_distinct_signatures_of_its_own_roots():
             verifier.verify_header(replace(signed, signatures=forged))
 
 
-@pytest.mark.parametrize(
-    "victim_count",
-    [
-        1,
-        pytest.param(
-            2,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="the next term can have the same roots"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("victim_count", [1, 2])
 def test_killed_cosigners_cost_no_timeout(victim_count):
     for victims in combinations(create_roster(TWENTY).list_cosigners(1), victim_count):
         simulator = create_simulator(TWENTY)

@@ -1,5 +1,6 @@
 """What the clip measures of a vector, whether its table is dense or sparse."""
 
+import dataclasses
 import math
 
 import numpy as np
@@ -81,6 +82,18 @@ def test_an_attacker_can_hide_any_value_but_those_of_frequent_rows(is_sparse):
     frequent = values[TABLE].reshape(-1, WIDTH)[FREQUENT_ROWS] * [[2], [1]]
     np.testing.assert_allclose(abs(group), np.r_[abs(frequent.ravel()), np.zeros(8192)], atol=0.02)
     assert np.linalg.norm(hidden) > 0.9 * np.linalg.norm(values)
+
+
+@pytest.mark.parametrize(("position", "has_model"), [(0, False), (12, False), (28, True)])
+def test_a_large_model_travels_only_in_later_calibrations(position, has_model):
+    settings = replace(CONTEXT.settings, tensors=(TensorProfile(1025, 1024),))
+    context = create_context(CONTEXT.roster.membership, settings, 1025 * 1024)
+    context = dataclasses.replace(
+        context, plan=dataclasses.replace(context.plan, position=position)
+    )
+    calibration = calibrate_model(np.ones(context.parameter_count, np.float32), context)
+    check_calibration(calibration, 1, get_fold_layout(context))
+    assert bool(calibration.model_share) == has_model and len(calibration.share) < 17_000
 
 
 def test_a_calibration_does_not_grow_with_a_sparse_table():

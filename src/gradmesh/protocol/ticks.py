@@ -61,7 +61,10 @@ class Ticker:
             is_stranded = roles.watchdog.check_stranded_workers(stranded_mask)
             can_certify = leader.can_certify(connected_mask) and not is_stranded
             closed_at = min(leader.closed_at, parts.committer.started_at)
-            if roles.watchdog.must_resign(closed_at, now, can_certify=can_certify):
+            # A firewall may refuse dials to co-signers that run, so later terms wait for theirs.
+            is_first_failover = parts.election.failed_term_count == 1 and inbox.context.head.term
+            has_failed = is_first_failover and leader.has_lost_cosigners(now)
+            if roles.watchdog.must_resign(closed_at, now, can_certify=can_certify) or has_failed:
                 roles.resign_leadership()
         elif arrival := inbox.find_arrival(1 << parts.index, 1):
             # The other workers' gradients may have become as slow as this one's.

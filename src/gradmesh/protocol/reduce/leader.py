@@ -98,6 +98,18 @@ class Leader:
         count = 1 + len(self._find_cosigner_links())
         return roster.is_quorum(connected_mask) and count >= roster.signature_count
 
+    def has_lost_cosigners(self, now: float) -> bool:
+        """Probe the co-signers that are not connected, and return whether too many have failed."""
+        roster, links = self._inbox.context.roster, self._links
+        absent = set(self._cosigners).difference(self._find_cosigner_links())
+        for link in (
+            links.get_link(i) for i in absent if roster.membership.can_dial(self._index, i)
+        ):
+            if link.asked_at == math.inf and link not in links.live_links:
+                links.request_probe(link)
+        failed_mask = create_mask(i for i in absent if not links.is_responsive(i, now))
+        return not roster.can_sign(self._inbox.context.term, roster.mask & ~failed_mask)
+
     def find_slow_workers(self, subtree: Subtree, *, is_waiting: bool) -> int:
         mask = reduce(and_, self._late_masks)
         if is_waiting and self.wait_reason == "stragglers":
