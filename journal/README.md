@@ -43,6 +43,7 @@ Begin with [that decision](replicated-log.md).
 - [Sums are checked by the workers in them](checks-from-below.md)
 - [Co-signing: what stops a leader that cheats](co-signing.md)
 - [Routes and leaders that lie](lying-routes.md)
+- [Attackers and failures that cost time](attackers-that-cost-time.md)
 - [The clip's floor on data that the model fits well](clip-floor-on-well-fitted-data.md)
 - [A worker far beyond its limit still counts for three](workers-far-beyond-the-limit.md)
 

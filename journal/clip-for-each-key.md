@@ -40,6 +40,21 @@ After provisioning, a fifth of one shard becomes frauds with a new pattern.
 I expected a wave to be orthogonal to the others' gradients. Near the optimum every push is opposed by the rest, the wave's is the longest, and it too raises the others' loss.
 An attacker can also write the same rows into its shard, so no test on pushes separates them. The worker is named, and `members allow` applies from the next round.
 
+Continuous jobs made this more important, so I tried again. On `separable`, from round 128 of 256 on, a fifth of the rows of some shards are frauds with four other features.
+The cells are the held-out loss of such a shard, for logistic regression and the MLP.
+
+| Rule | A wave at 1 of 20 workers | At 4 | A victim's rise on `own_keys`, logistic |
+|---|---|---|---|
+| No defence | 0.24, 0.048 | 0.107, 0.026 | |
+| The clip before the [factor on all limits](oscillation-clipped-honest-sites.md) | 1.16, 0.082 | The same, but named at 0.977 | 7.5% |
+| With that factor | 1.16, 0.082 | The same, and not clipped | 7.5% |
+| Twice the limit | 0.81, 0.090 | | 15% |
+| Four times | 0.61, 0.059 | | 36% |
+
+So a wave that more than `3f` workers share now passes. For a single worker, I wanted to widen its limit for as long as the others' median loss does not rise. The last two rows are the most that such a rule can gain.
+It fails on both sides. Learning the wave doubles the others' loss under logistic regression, from 0.009 to 0.020, so the rule would close. An attack on one victim leaves the median
+unchanged, so the rule would open for it, and the bound on one worker's loss would grow with the limit. It was not adopted.
+
 ## A PyTorch loop's statistics
 
 A label rate helps only with the zero-label gradient, which a loop that owns its labels cannot give. Without that direction it is a scalar allowance,
