@@ -71,3 +71,45 @@ now ascends the held-out loss itself. That attack costs 39.3% on the dense table
 
 On the long task, that attack costs logistic regression 12.4% with a sparse table, and 5.1% with a dense one. Here the cause is the table's optimizer: an exact fold with growth over
 all rows gave 13.1%, but `optimizer = "adam"` gives 4.8% and 5.2%. Adagrad on rows probably moves a rare key to its biased optimum sooner.
+
+## Large models: no directions, and a later copy of the model
+
+On real machines, a dense 40M sum took 0.8 s at a site and 0.7 s at the roots. A calibration doubled every vector, so those rounds took 12 s instead of 5.7, and the first ones caused elections.
+Times are CPU time on one core of a busy machine, the best of three sums, with 900 members.
+
+| Change | Without | With |
+|---|---|---|
+| A folded matrix has no directions, and is folded in rows of 256. The clip of 8 dense 40M pushes | 365 to 380 ms | 160 ms, or 220 ms once it has a model for growth |
+| The same for 12 reference pushes | 57 to 65 ms | 37 to 40 ms |
+| The same: an average, which travels to each co-signer | 1,330 and 186 kB | 206 and 87 kB |
+| A large model is left out of the calibrations in rounds 0, 4 and 12. A dense push | 82.6 MB | 40.9 MB |
+| The same: that round's whole sum, with the first change | 900 ms | 400 ms |
+
+The clip now takes 0.5 to 0.7 ns a value. Reading the pushes alone would take about 0.1 ns, and the sum after it takes 0.55 ns. Up to four threads share it.
+
+The earlier table suggested that change: on folded matrices, the attack that cancels the fold was the worst one with directions and without them.
+In lockstep, the worst of three attacks on the MLP `wide` rose from 8.1% to 9.5% on seed 21. On seed 23 it is 11.6%, against 11.8% in that table.
+Single attacks gain more: the Newton attack on seed 21 rose from 6.8% to 9.5%.
+
+The copy of the model only limits growth, which takes many rounds to harm. From round 28 on, one round in 32 still has twice the bytes. These alternatives were rejected on paper:
+
+| Option | Why |
+|---|---|
+| A sample of the model's rows | An attacker enlarges the others |
+| One bit for each value | A third of the model's energy is then hidden, and an attacker can grow along that part |
+| Digests in the pushes, and only the leader's copy | Workers whose hardware rounds differently have no common digest |
+
+## The two worst cells with a sparse table
+
+Lockstep, logistic regression with `--fast`, seed 21, the Newton attack with the holdout.
+
+| Change | Hotspots | The MLP's worst attack there | Long task, with a cancelled fold |
+|---|---|---|---|
+| None | 40.7%, and 40.2% with a dense table | 31.7% | 6.2% |
+| An orthogonal factor of 0.8, not 0.9 | 36.9% | 31.2% | |
+| 0.7 | 20.5% | | |
+| A parallel factor of 1.2, not 1.5 | 36.8% | | |
+| A fold four times as large | | | 5.3% |
+
+The hotspot cell is the label allowance at work, and not the sparse table. No honest worker of that seed was clipped with these factors. But at 0.7 the honest hotspot in `test_clipping.py` is at its limit,
+and a parallel factor of 1.25 has clipped an honest shard before (clipping.md). Clipping honest workers is the worse fault, so the factors stay.
