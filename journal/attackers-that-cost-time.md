@@ -22,7 +22,7 @@ That job takes 8 s instead of 14 or 15, and names nobody.
 ## Two co-signers that die together
 
 Four consecutive terms have the same roots. If the next leader was the surviving co-signer, it waited 2 s for the others to dial it. It now dials them, and resigns
-if too many refuse: 0.17 s instead of 2.17 s. Only the first term after a working one does so, because a firewall can refuse dials to co-signers that run.
+if too many refuse: 0.17 s instead of 2.17 s. Only the first term after a working one does so, because a firewall can refuse dials to co-signers that run. Counting timeouts too made a leader resign whose co-signers could only reach it through the tree.
 
 Choosing a term with other roots was rejected on paper. Workers dial that term's parents in advance, and a planned handover would go elsewhere.
 

@@ -63,7 +63,7 @@ class Ticker:
             closed_at = min(leader.closed_at, parts.committer.started_at)
             # A firewall may refuse dials to co-signers that run, so later terms wait for theirs.
             is_first_failover = parts.election.failed_term_count == 1 and inbox.context.head.term
-            has_failed = is_first_failover and leader.has_lost_cosigners(now)
+            has_failed = is_first_failover and leader.has_lost_cosigners()
             if roles.watchdog.must_resign(closed_at, now, can_certify=can_certify) or has_failed:
                 roles.resign_leadership()
         elif arrival := inbox.find_arrival(1 << parts.index, 1):

@@ -98,8 +98,8 @@ class Leader:
         count = 1 + len(self._find_cosigner_links())
         return roster.is_quorum(connected_mask) and count >= roster.signature_count
 
-    def has_lost_cosigners(self, now: float) -> bool:
-        """Probe the co-signers that are not connected, and return whether too many have failed."""
+    def has_lost_cosigners(self) -> bool:
+        """Probe the co-signers that are not connected, and return whether too many have refused."""
         roster, links = self._inbox.context.roster, self._links
         absent = set(self._cosigners).difference(self._find_cosigner_links())
         for link in (
@@ -107,7 +107,7 @@ class Leader:
         ):
             if link.asked_at == math.inf and link not in links.live_links:
                 links.request_probe(link)
-        failed_mask = create_mask(i for i in absent if not links.is_responsive(i, now))
+        failed_mask = create_mask(i for i in absent if links.get_link(i).asked_at == -math.inf)
         return not roster.can_sign(self._inbox.context.term, roster.mask & ~failed_mask)
 
     def find_slow_workers(self, subtree: Subtree, *, is_waiting: bool) -> int:
