@@ -24,7 +24,7 @@ from gradmesh.worker.event_log import read_event_messages
 
 SITE_COUNT = 6
 LOCAL_STEPS = 2
-TERM_ROUNDS = WARM_UP_ROUNDS = NetworkConfig().reroute_rounds
+TERM_ROUNDS, WARM_UP_ROUNDS = NetworkConfig().reroute_rounds, 14
 TABLES = (
     '[model]\nkind = "mlp"\nhidden_sizes = [48]\n'
     f"[training]\nrounds = 100_000\nlocal_steps = {LOCAL_STEPS}\n"

@@ -28,8 +28,12 @@ class DaemonExecutor:
         """Return a future that cannot be cancelled."""
         future: Future[ResultType] = Future()
         future.set_running_or_notify_cancel()
-        self._calls.put(partial(_resolve_future, future, function))
+        self.call_soon(partial(_resolve_future, future, function))
         return future
+
+    def call_soon(self, function: Callable[[], None]) -> None:
+        """`function` must not raise."""
+        self._calls.put(function)
 
     def close(self, timeout_seconds: float | None) -> None:
         """End the thread after the submitted calls, and wait up to `timeout_seconds` for that."""

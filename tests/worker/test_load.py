@@ -37,3 +37,13 @@ def test_the_clock_slows_down_at_once_and_recovers_gradually(measure_elapsed):
     assert rates == pytest.approx(sorted(rates))
     assert rates[0] < 0.2
     assert rates[-1] == pytest.approx(1)
+
+
+@pytest.mark.parametrize(("workers_per_core", "expected"), [(3, 1), (12, 1), (30, 2.5)])
+def test_the_clock_of_many_workers_is_slow_before_any_wait(
+    measure_elapsed, workers_per_core, expected
+):
+    clock = load.DilatedClock(TICK_SECONDS, workers_per_core)
+    measure_elapsed(0)
+    clock.read_time()
+    assert clock.dilation == pytest.approx(expected)

@@ -9,6 +9,7 @@ on ports that the kernel chooses at each start, so no other program can take the
 import fcntl
 import math
 import os
+import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -53,7 +54,8 @@ _LOCK_FILE_NAME = "processes-2.lock"
 _START_LOCK_OFFSET = MAX_WORKER_COUNT
 # Worker `i` also locks the byte at this offset plus `i`, which shows its protocol version.
 _PROTOCOL_LOCK_OFFSET = PROTOCOL_VERSION * MAX_WORKER_COUNT
-_RELEASE_INTERVAL_SECONDS = 3.0
+# In CPU time, because the next rounds fault most of those pages in again.
+_RELEASE_INTERVAL_SECONDS = 0.3
 _WORKERS_PER_TIMEOUT = 128
 
 
@@ -117,7 +119,8 @@ class LocalHost(WorkerHost):
         return LOOPBACK_HOST, 0
 
     def create_clock(self, tick_seconds: float) -> Clock:
-        return DilatedClock(tick_seconds)
+        worker_count = int(np.count_nonzero(self._table.rows["start_count"]))
+        return DilatedClock(tick_seconds, worker_count / len(os.sched_getaffinity(0)))
 
     def wait_for_start(self) -> None:
         self._row["is_loaded"] = True
@@ -134,8 +137,8 @@ class LocalHost(WorkerHost):
             row["round"], row["loss"] = progress.round, progress.loss
             row["is_finished"], row["is_active"] = progress.is_finished, True
         row["updated_at"] = now
-        if now >= self._release_time:
-            self._release_time = now + _RELEASE_INTERVAL_SECONDS
+        if (cpu_time := time.process_time()) >= self._release_time:
+            self._release_time = cpu_time + _RELEASE_INTERVAL_SECONDS
             release_free_pages()
 
 

@@ -5,7 +5,6 @@ import math
 import os
 import time
 from collections.abc import Callable
-from concurrent.futures import Future
 from contextlib import suppress
 from functools import partial
 from typing import TypeVar
@@ -51,8 +50,7 @@ class AdaptiveExecutor:
         slowdown = min(self._load_meter.slowdown, _MAX_SLOWDOWN)
         self.is_inline = self._mean_seconds <= slowdown * self._max_inline_seconds
         if not self.is_inline:
-            future = self._thread.submit(partial(self._time_call, function))
-            future.add_done_callback(partial(self._deliver_result, handle_result))
+            self._thread.call_soon(partial(self._run_on_thread, function, handle_result))
         else:
             self._loop.call_soon(self._run_inline, function, handle_result)
 
@@ -69,12 +67,16 @@ class AdaptiveExecutor:
         else:
             self._thread.close(timeout_seconds=None)
 
-    def _deliver_result(
-        self, handle_result: Callable[[ResultType], None], future: Future[ResultType]
+    def _run_on_thread(
+        self, function: Callable[[], ResultType], handle_result: Callable[[ResultType], None]
     ) -> None:
+        try:
+            callback = partial(handle_result, self._time_call(function))
+        except BaseException as error:
+            callback = partial(_raise_error, error)
         # The loop is closed if the call was abandoned.
         with suppress(RuntimeError):
-            self._loop.call_soon_threadsafe(lambda: handle_result(future.result()))
+            self._loop.call_soon_threadsafe(callback)
 
     def _run_inline(
         self, function: Callable[[], ResultType], handle_result: Callable[[ResultType], None]
@@ -89,3 +91,7 @@ class AdaptiveExecutor:
         previous = seconds if self._mean_seconds == math.inf else self._mean_seconds
         self._mean_seconds = _DURATION_SMOOTHING * previous + (1 - _DURATION_SMOOTHING) * seconds
         return result
+
+
+def _raise_error(error: BaseException) -> None:
+    raise error

@@ -11,6 +11,8 @@ _SCHEDULER_STATISTICS_PATH = Path("/proc/thread-self/schedstat")
 # A round needs about five time slices, and the rounds of a tick must carry its heartbeats.
 _DELAYS_PER_TICK = 24
 _DELAY_DECAY = 0.7
+# Twice what a worker needs for a small round. A tick that is shorter than a round adds probes.
+_ROUND_CPU_SECONDS = 0.02
 
 
 class LoadMeter:
@@ -60,8 +62,9 @@ class DilatedClock(Clock):
     Otherwise late replies would count as failures, whose dials and queries make replies later.
     """
 
-    def __init__(self, tick_seconds: float) -> None:
+    def __init__(self, tick_seconds: float, workers_per_core: float = 0.0) -> None:
         super().__init__()
+        self._min_dilation = max(1.0, workers_per_core * _ROUND_CPU_SECONDS / tick_seconds)
         self._tick_seconds = tick_seconds
         self._time = self._read_at = time.monotonic()
 
@@ -69,7 +72,7 @@ class DilatedClock(Clock):
         now = time.monotonic()
         self.load_meter.update_if_due(now)
         needed_seconds = _DELAYS_PER_TICK * self.load_meter.delay_seconds
-        self.dilation = max(1.0, needed_seconds / self._tick_seconds)
+        self.dilation = max(self._min_dilation, needed_seconds / self._tick_seconds)
         self._time += (now - self._read_at) / self.dilation
         self._read_at = now
         return self._time

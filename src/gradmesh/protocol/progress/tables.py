@@ -9,4 +9,4 @@ Flags = NDArray[np.bool_]
 
 def copy_table(data: bytes, dtype: np.dtype[np.void], row_count: int = 0) -> Table:
     """Return a writable table, padded with zero rows up to `row_count`."""
-    return np.frombuffer(bytearray(data).ljust(row_count * dtype.itemsize, b"\0"), dtype)
+    return np.frombuffer(bytearray(data.ljust(row_count * dtype.itemsize, b"\0")), dtype)
