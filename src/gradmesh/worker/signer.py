@@ -14,8 +14,8 @@ from nacl.signing import SigningKey, VerifyKey
 from gradmesh.protocol import Envelope, Membership
 from gradmesh.transport.certificates import Credentials, add_domain, load_private_key
 
-# A thread costs as much as a few signatures, and a tenth of each holds the GIL.
-_MIN_PART_SIZE, _MAX_THREAD_COUNT = 24, 6
+# More threads lose their gain in contention for the GIL. journal/many-workers.md
+_MIN_PART_SIZE, _MAX_THREAD_COUNT = 24, 3
 
 
 class CertificateSigner:
@@ -26,6 +26,7 @@ class CertificateSigner:
         self._private_key = SigningKey(load_private_key(credentials).private_bytes_raw())
         self._membership = membership
         self._max_thread_count = min(_MAX_THREAD_COUNT, len(os.sched_getaffinity(0)))
+        self._executor = ThreadPoolExecutor(self._max_thread_count, "signatures")
 
     def sign(self, domain: str, data: bytes) -> bytes:
         return self._private_key.sign(self._add_context(domain, data)).signature
@@ -51,8 +52,7 @@ class CertificateSigner:
             return verify_part(envelopes)
         size = -(-len(envelopes) // thread_count)
         parts = (envelopes[start : start + size] for start in range(0, len(envelopes), size))
-        with ThreadPoolExecutor(thread_count) as executor:
-            return chain.from_iterable(executor.map(verify_part, parts))
+        return chain.from_iterable(self._executor.map(verify_part, parts))
 
     def _add_context(self, domain: str, data: bytes) -> bytes:
         return add_domain(f"{self._job_id}/{domain}", data)
