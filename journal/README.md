@@ -57,6 +57,7 @@ Begin with [that decision](replicated-log.md).
 - [The worker process and the launcher](worker-process.md)
 - [The memory and the start of 1,000 workers](worker-memory.md)
 - [Many workers on few cores](overload.md)
+- [What grows with 900 workers](many-workers.md)
 - [The CPU time of a local step](local-steps.md)
 - [Striped pulls](striped-pulls.md)
 
