@@ -5,8 +5,6 @@
 A neutral zone, a chain and an all-outbound site had only been simulated without a bandwidth limit. `benchmarks.performance.topologies` runs 24 real workers in four namespaces, where a vector takes 0.54 s on a link.
 The neutral zone took 2.0 times its floor. The chain took 19 s a round, with a floor of 1.15, and the outbound site did not reach its 16th round in 100 s. All figures are single runs on 3 busy cores.
 
-The two chosen rules below were measured, but are not merged.
-
 ## Partial sums
 
 A trace of the large packets showed each head sending its sum two to five times a round. An aggregator withheld a partial sum for one liveness timeout, and then sent one in every link timeout.

@@ -18,7 +18,6 @@ TOPOLOGIES = {
 }
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="heads repeat partial sums")
 @pytest.mark.parametrize("name", TOPOLOGIES)
 def test_first_round_takes_the_time_of_few_vectors(name):
     settings = create_large_settings()

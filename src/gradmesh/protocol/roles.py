@@ -71,7 +71,7 @@ class TermRoles:
         self._avoid_workers(context, context.clip_state.barred_mask)
         self.watchdog = Watchdog(index, election, self.router, timeouts, network, now)
         self.inbox = Inbox(index, verifier.signer, context, checker, emit, now)
-        self.aggregator = Aggregator(self.inbox, self.router, emit)
+        self.aggregator = Aggregator(self.inbox, self.router, timeouts, emit)
         cosigners = roster.list_cosigners(self.term)
         self.copy_receivers = cosigners if self.term and context.has_large_vectors else []
         self._copied: Vector | None = None

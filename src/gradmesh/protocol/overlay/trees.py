@@ -30,6 +30,7 @@ class TreePlan:
         self._term = term
         self._present_mask = present_mask
         self._slow_mask = slow_mask
+        self._has_large_vectors = has_large_vectors
         self._leader = roster.get_leader(term)
         self._cosigners = roster.list_cosigners(term)
         is_local = not has_large_vectors or len(roster.site_orders) == 1
@@ -89,6 +90,9 @@ class TreePlan:
         rank = (parents + leaves).index(index)
         if parents and rank and roster.membership.can_dial(index, parents[0]):
             return parents[_find_parent_rank(rank, len(parents + leaves)) % len(parents)]
+        if reaches_leader and not parents and (relays := self._list_relay_sites(site)):
+            heads, _ = self._order_site(relays[rank % len(relays)])
+            return heads[rank // len(relays) // FAN_OUT % len(heads)]
         if reaches_leader and rank == 0:
             return self._leader
         next_site = self._next_sites[site]
@@ -96,6 +100,22 @@ class TreePlan:
         if reaches_leader and next_site not in roster.membership.sites[next_site].dials:
             return self._leader
         return parents[rank // FAN_OUT % len(parents)]
+
+    def _list_relay_sites(self, site: str) -> list[str]:
+        """Return those whose heads add the large pushes of `site`, which has no dialable worker.
+
+        As the leader's children, its workers would send each push to every co-signer too.
+        """
+        membership, leader_site = self._roster.membership, self._roster.members[self._leader].site
+        return [
+            name
+            for name in membership.sites[site].dials
+            if self._has_large_vectors
+            and name != leader_site
+            and {name, leader_site} <= set(membership.sites[name].dials)
+            and name in self._roster.site_orders
+            and self._order_site(name)[0]
+        ]
 
     def _order_site(self, site: str) -> tuple[list[int], list[int]]:
         """Return the workers that may have children, the head first, and the other workers."""

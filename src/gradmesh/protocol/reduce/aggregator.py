@@ -5,6 +5,7 @@ from functools import partial
 
 from gradmesh.protocol.overlay.links import Link
 from gradmesh.protocol.overlay.routes import Router
+from gradmesh.protocol.overlay.timeouts import Timeouts
 from gradmesh.protocol.reduce.deadlines import (
     Subtree,
     SumDeadline,
@@ -29,15 +30,16 @@ class Aggregator:
         deadline: The time at which `poll` must be called again.
     """
 
-    def __init__(self, inbox: Inbox, router: Router, emit: ActionSink) -> None:
+    def __init__(self, inbox: Inbox, router: Router, timeouts: Timeouts, emit: ActionSink) -> None:
         self._inbox = inbox
         self._router = router
+        self._timeouts = timeouts
         self._emit = emit
         self._first_deadline = SumDeadline(inbox)
         self._round: tuple[int, EntryId] | None = None
         self._revision = self._answered_mask = 0
         # The workers whose signed votes have come through this one. A subtree is only a claim.
-        self._proven_mask = 0
+        self._proven_mask, self._first_head = 0, inbox.context.head
         self._summed_at = 0.0
         self._is_summing = False
         self._submission: Submission | None = None
@@ -97,14 +99,17 @@ class Aggregator:
         else:
             deadline = self._summed_at + network.link_timeout_seconds
             deadline = min(scale_time(inbox, self._summed_at), deadline)
-        missing_count = (expected_mask & self._proven_mask & ~inbox.answered_mask).bit_count()
+        # No subtree can have been proven in a term's first round.
+        proven_mask = expected_mask if context.head == self._first_head else self._proven_mask
+        missing_count = (expected_mask & proven_mask & ~inbox.answered_mask).bit_count()
         accepts_late = context.plan.min_model_number < context.plan.fresh_model_number
         if (
             context.has_large_vectors
             and missing_count > context.roster.attacker_count * accepts_late
         ):
             # The leader would wait for those workers, so a partial sum would only take bandwidth.
-            return max(deadline, inbox.started_at + network.liveness_timeout_seconds)
+            limit = inbox.started_at + self._timeouts.leader_seconds
+            return max(deadline, limit if is_first else scale_time(inbox, self._summed_at))
         return deadline
 
     def _sum_pushes(self, pushes: list[Push], parent: int, now: float) -> None:
