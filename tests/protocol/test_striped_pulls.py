@@ -164,3 +164,21 @@ def test_a_site_that_was_cut_off_soon_sends_one_sum_again():
     assert min(node.roles.term for node in nodes) > term
     parents = {n.index: n.roles.router.parent.peer for n in nodes if n.roles.router.parent}
     assert sum(index // 6 != parent // 6 for index, parent in parents.items()) == 3
+
+
+def test_a_child_that_withholds_its_push_ends_no_term():
+    def transmit(sender, receiver, is_request, payload):
+        packet = decode_packet(bytes(payload))
+        if sender == child.index:
+            packet.messages = tuple(m for m in packet.messages if not isinstance(m, Submission))
+        Simulator.transmit(simulator, sender, receiver, is_request, bytes(encode_packet(packet)))
+
+    simulator = create_simulator(
+        SITES, settings=create_large_settings(30), timing=Timing(round_seconds=0.5)
+    )
+    run_to_position(simulator, 4)
+    nodes = list_nodes(simulator)
+    child = next(n for n in nodes if len(n.roles.router.path) == 2 and not n.roles.cosigner)
+    simulator.transmit = transmit
+    assert count_rounds(simulator, 12) >= 3
+    assert find_newest_node(simulator).roles.term == 1

@@ -102,15 +102,14 @@ class Aggregator:
         # No subtree can have been proven in a term's first round.
         proven_mask = expected_mask if context.head == self._first_head else self._proven_mask
         missing_count = (expected_mask & proven_mask & ~inbox.answered_mask).bit_count()
-        accepts_late = context.plan.min_model_number < context.plan.fresh_model_number
-        if (
-            context.has_large_vectors
-            and missing_count > context.roster.attacker_count * accepts_late
-        ):
-            # The leader would wait for those workers, so a partial sum would only take bandwidth.
+        if not (context.has_large_vectors and missing_count):
+            return deadline
+        # The leader would wait for those workers, so a partial sum would only take bandwidth.
+        if missing_count > context.roster.attacker_count:
             limit = inbox.started_at + self._timeouts.leader_seconds
             return max(deadline, limit if is_first else scale_time(inbox, self._summed_at))
-        return deadline
+        is_fresh = context.plan.min_model_number == context.plan.fresh_model_number
+        return max(deadline, inbox.started_at + self._timeouts.round_seconds * is_fresh)
 
     def _sum_pushes(self, pushes: list[Push], parent: int, now: float) -> None:
         context, (selected, duplicate_mask) = self._inbox.context, select_pushes(pushes)
