@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from gradmesh.protocol import decode_packet
 from gradmesh.protocol.reduce.blocks import encode_vector
 from gradmesh.protocol.wire import vectors
-from gradmesh.protocol.wire.messages import StripeState, VectorStripe, encode_packet
+from gradmesh.protocol.wire.messages import StripeState, Submission, VectorStripe, encode_packet
 from gradmesh.protocol.wire.signatures import compute_digest
 from gradmesh.simulation.bandwidth import BandwidthModel
 from gradmesh.simulation.faults.failures import Kill, Partition, Slow
