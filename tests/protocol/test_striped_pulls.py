@@ -180,5 +180,5 @@ def test_a_child_that_withholds_its_push_ends_no_term():
     nodes = list_nodes(simulator)
     child = next(n for n in nodes if len(n.roles.router.path) == 2 and not n.roles.cosigner)
     simulator.transmit = transmit
-    assert count_rounds(simulator, 12) >= 3
+    run_until(simulator, lambda: find_newest_node(simulator).state.plan.position >= 8, 20)
     assert find_newest_node(simulator).roles.term == 1
