@@ -38,7 +38,8 @@ For overlap I tried a gradient one step ahead, for all tensors or the table alon
 |---|---|---|---|---|
 | 0 | 22 | 4 | 0 | 0.1433 |
 | 0 | 22 | 4 | 10 | 0.1369 |
-| 1, whose target is 0.0989 | 24 | 4 | 9 | 0.0985 |
+| 1, whose target is 0.0989 | 26 | 10 | 0 | 0.0990 |
+| 1 | 24 | 4 | 9 | 0.0985 |
 | 1, with 8-bit dense values and 4-bit rows | 24 | 4 | 9 | 0.0985 |
 
 ## The first real runs missed the target

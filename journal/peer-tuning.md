@@ -125,7 +125,8 @@ These are all trials at full size. They take 11 to 15 minutes of a core, so ther
 | gradmesh's optimizer | The same | 34 x 8 | 1 | 0.09838 |
 | Muon | 20% of the negatives | 26 x 12 | 1 | 0.09936 |
 | Muon | Our sampling, and a lookahead of 8 | 26 x 4 | 0 | 0.13839 |
-| Muon at half of both rates | Our sampling, and a lookahead of 6 | 32 x 4 | 1 | 0.10130 |
+| Muon | Our sampling, and a lookahead of 6 | 32 x 4 | 1 | 0.09843 |
+| Muon at half of both rates | The same | 32 x 4 | 1 | 0.10130 |
 | **DiLoCo,** with Adam and 4 steps | 30% of the negatives | 25 x 4 x 3 | 1 | 0.09851 |
 
 The first two rows are the optimizer's own contribution: our defaults equal a tuned Muon, within about a twentieth of the rows. DiLoCo's settings are scaled from `reduced`, and its one trial reached the target.

@@ -166,6 +166,7 @@ So no single idea gains more than a sixth of the rows. With the best of them, 12
 
 The small size misled me. At full size, 22 rounds of 4 batches with a lookahead of 10 end at 0.13693. The lower floor and the constant table rate together give 0.13646. Adding the last layer's rate and momentum 0.8, which gained 7 more at
 the small size, gives 0.13655. Tiles of 64, which would halve the step, then give 0.13704.
+On seed 1, from 0.09850, the dense rate times 1.5 gives 0.09866, and the table's times 1.75 gives 0.09833, which is worth less than a round. No default changed.
 
 On seven public sets, in lockstep, with 24 and 256 rounds and two seeds each:
 
