@@ -34,11 +34,12 @@ The faults were SIGKILL of one or all workers, SIGSTOP, partitions, and disks th
 | A warm start keeps every score | Held | At most 2e-6, with new keys, a new column, lost disks and a restore to round 0 |
 | Row weights count like copies | Held | Scores within 0.003 of scikit-learn under both weightings, which differ by 0.1 |
 | `members remove --site`, `revoke` and `restore` | Held | The removed site was cut off, and exited later. The revoked worker's rows were exactly 0 |
+| A worker follows a shard in S3, and trains through an outage | Held | Against moto, with a window: the same rows as from local files, and 569 rounds while the server was suspended |
 | A job recovers from a divergence | Held | By the manual's steps, with `soap` and `sgd` |
 | A PyTorch loop equals one process | Held | No error in a sparse table, with `loop_state`, four faults and a restore |
 | The README's first command works in a fresh clone | Held | The demo ended 0.13% above central training |
 
-Not checked: S3, proxies, read-only mounts, Prometheus and its alerts, attackers, power loss with unsynced writes, CUDA, and more than 21 workers.
+Not checked: proxies, read-only mounts, Prometheus and its alerts, attackers, power loss with unsynced writes, CUDA, and more than 21 workers.
 
 ## Findings
 
