@@ -9,7 +9,7 @@ from gradmesh.protocol.node import Node
 from gradmesh.protocol.progress.job_state import JobState
 from gradmesh.protocol.progress.ledger import Ledger
 from gradmesh.protocol.progress.weights import list_member_statuses, summarize_weights
-from gradmesh.protocol.wire.masks import decode_mask, list_indexes
+from gradmesh.protocol.wire.masks import create_mask, decode_mask, list_indexes
 from gradmesh.protocol.wire.messages import MAX_HOP_COUNT
 from gradmesh.protocol.wire.status import (
     AuditVerdict,
@@ -112,9 +112,14 @@ def _get_own_state(node: Node) -> WorkerStateName:
 def _list_members(node: Node) -> tuple[MemberStatus, ...]:
     committed_round, statuses = node.committed_state.plan.round, []
     connected_mask = node.roles.router.subtree_mask | node.discovery.reachable_mask
+    members, header = list_member_statuses(node.state.ledger, node.membership), node.state.header
     if node.links.live_links and len(node.discovery.reachable_masks) < MAX_HOP_COUNT:
         connected_mask |= node.state.voter_mask | node.waits.slow_mask
-    for status in list_member_statuses(node.state.ledger, node.membership):
+        if header and not header.round_sum:
+            # A no-op waits only for a quorum, so the voters of the last step count too.
+            step_round = max(1, node.state.plan.round - 1)
+            connected_mask |= create_mask(m.index for m in members if m.round >= step_round)
+    for status in members:
         index, round_number = status.index, min(status.round, committed_round)
         state: WorkerStateName = "training" if connected_mask >> index & 1 else "unreachable"
         if index == node.index:
