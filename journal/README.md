@@ -50,6 +50,7 @@ Begin with [that decision](replicated-log.md).
 ### Speed and scale
 
 - [The path of a large round](large-rounds.md)
+- [Striped pulls, and the first runs with 150 and 900 workers](striped-pulls.md)
 - [Vectors with only the rows in use](rows-in-use.md)
 - [Large messages on long, lossy links](long-links.md)
 - [What a round of a small defended job costs](small-job-cost.md)
@@ -59,7 +60,6 @@ Begin with [that decision](replicated-log.md).
 - [Many workers on few cores](overload.md)
 - [What grows with 900 workers](many-workers.md)
 - [The CPU time of a local step](local-steps.md)
-- [Striped pulls](striped-pulls.md)
 
 ### Training
 
