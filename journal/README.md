@@ -26,7 +26,6 @@ Begin with [that decision](replicated-log.md).
 - [The start timeout gave a vote to an empty or restored disk](vote-after-disk-loss.md)
 - [Resuming three log formats on the replicated log](start-checkpoints.md)
 - [Changing a deployed job without provisioning it again](renewal.md)
-- [Settings change by amendment](changed-settings.md)
 
 ### Absences and late workers
 
@@ -43,14 +42,13 @@ Begin with [that decision](replicated-log.md).
 - [Sums are checked by the workers in them](checks-from-below.md)
 - [Co-signing: what stops a leader that cheats](co-signing.md)
 - [Routes and leaders that lie](lying-routes.md)
-- [Attackers and failures that cost time](attackers-that-cost-time.md)
 - [The clip's floor on data that the model fits well](clip-floor-on-well-fitted-data.md)
 - [A worker far beyond its limit still counts for three](workers-far-beyond-the-limit.md)
+- [Attackers and failures that cost time](attackers-that-cost-time.md)
 
 ### Speed and scale
 
 - [The path of a large round](large-rounds.md)
-- [Striped pulls, and the first runs with 150 and 900 workers](striped-pulls.md)
 - [Vectors with only the rows in use](rows-in-use.md)
 - [Large messages on long, lossy links](long-links.md)
 - [What a round of a small defended job costs](small-job-cost.md)
@@ -58,8 +56,9 @@ Begin with [that decision](replicated-log.md).
 - [The worker process and the launcher](worker-process.md)
 - [The memory and the start of 1,000 workers](worker-memory.md)
 - [Many workers on few cores](overload.md)
-- [What grows with 900 workers](many-workers.md)
 - [The CPU time of a local step](local-steps.md)
+- [Striped pulls, and the first runs with 150 and 900 workers](striped-pulls.md)
+- [What grows with 900 workers](many-workers.md)
 
 ### Training
 
@@ -72,7 +71,6 @@ Begin with [that decision](replicated-log.md).
 - [A row's validation role follows from its identity](validation-roles.md)
 - [A warm start inherits the encoding](warm-start.md)
 - [Waiting workers read more rows for the sparse tables](lookahead.md)
-- [Continuous jobs: the average, the penalty, absences and the export](continuous-jobs.md)
 
 ### PyTorch
 
@@ -101,6 +99,8 @@ Begin with [that decision](replicated-log.md).
 - [The history checker](history-checker.md)
 - [Checking the replicated log without the core's code](checking-the-log.md)
 - [Fuzzing the replicated log](fuzzing-the-log.md)
+- [Continuous jobs: the average, the penalty, absences and the export](continuous-jobs.md)
+- [Settings change by amendment](changed-settings.md)
 - [Quality while a job runs](live-quality.md)
 
 ## Checks and measurements
@@ -128,6 +128,7 @@ Begin with [that decision](replicated-log.md).
 - [The tests that the rewrite of the core removed](removed-tests.md)
 - [Independent check of continuous jobs, steering and time windows](third-promise-check.md)
 - [What became of the known issues of release 0.5.0](known-issues-of-0.5.0.md)
+- [Rounds on firewalled sites](firewalled-sites.md)
 
 ## Superseded designs
 

@@ -6,7 +6,7 @@ The numbers are those of the README at 5882aca, in order. A name omits `test_`. 
 | No. | Issue | Outcome |
 |---|---|---|
 | 1 | A loop's own counter | Fixed by `loop_state`, or refused: `undeclared_counter_is_refused_after_a_fault`. Open if the edit is no longer reached |
-| 2 | A number in a step hook | Fixed for the program `counting_hook`. Open for a hook's other state |
+| 2 | A number in a step hook | Fixed for the program `counting_hook`. A hook's other state is refused: `test_hook_state.py` |
 | 3 | A restart with another `lr` | Limit: pytorch.md, Restart |
 | 4, 7, 8, 55, 56, 57, 58 | No final state; views; `grad` after `step`; `load_state_dict`; a stored epoch; a stored time; attributes and masks | Fixed: `program_gives_pytorchs_result` for `eval_after_loop`, `view_hook`, `zeroed_data`, `reloaded_state`, `stored_epoch`, `attributes` and `mask_hook` |
 | 5 | A checkpoint of 0.4.0 | Fixed: `checkpoint_of_an_earlier_release_does_not_shift_the_schedule` |
@@ -20,7 +20,7 @@ The numbers are those of the README at 5882aca, in order. A name omits `test_`. 
 | 15, 16 | Informed attackers; an attacker's own keys | Limit: guarantees.md, 5. The bound is now additive, and excludes the attackers' rows |
 | 17, 19, 20 | 8-bit noise; a lost average; a slow worker's average | Fixed: `test_defended_restarts.py`, `test_slow_averages.py`, and the stored cases 1007001 and 1100888 |
 | 18 | A loop has no statistics | Fixed: `attacker_is_clipped_and_a_hotspot_is_not` |
-| 21 | A spent budget | Fixed for a worker that stops failing: `a_worker_that_has_stopped_failing_gets_its_repair`. Otherwise open |
+| 21 | A spent budget | Fixed: `a_worker_that_has_stopped_failing_gets_its_repair`, `test_returned_workers.py`. Open for a custom model under churn |
 | 22 | A colluding leader | Fixed: `a_leader_and_an_aggregator_cannot_drop_a_site_unnamed`, `a_fork_ends_in_one_final_model` |
 | 23 | A site's only dialable worker | Fixed: `the_only_dialable_worker_of_a_site_cannot_forge_under_each_new_leader`. Limit if the site can dial no other: guarantees.md, 5 |
 | 24 | An honest shard with unusual frauds | Limit: guarantees.md, Limits |
@@ -69,7 +69,7 @@ The numbers are those of the README at 5882aca, in order. A name omits `test_`. 
 | A rollback erases an absent worker, or training on expired files | Fixed: `a_restore_needs_all_who_have_trained_since_with_their_files`, `an_addition_and_a_removal_repeat_nothing` |
 | Recurring replacements and overlapping outages repeat the job | Fixed: `an_addition_after_a_removal_repeats_nothing`, `overlapping_absences_share_one_restore` |
 | `train` prints a lower round | Fixed: `a_stopped_run_restores_its_exact_state_and_reports_no_lower_round` |
-| A goodput of 0.37 under churn | Fixed for long jobs: `a_custom_model_keeps_its_shares_and_its_goodput_under_churn`. Open for short ones |
+| A goodput of 0.37 under churn | Fixed: `a_custom_model_keeps_its_shares_and_its_goodput_under_churn`, `a_short_job_keeps_its_goodput_under_churn` |
 | A fraud wave at one honest worker is clipped | Limit: guarantees.md, Limits. `members allow` no longer repeats the job |
 | Uncommitted files; unreported rejections; old tensors in a factory | Fixed: `test_committed_rows.py`, `test_rejected_files.py`, `test_warm_start.py` |
 | Blocked output, the path's MTU, ASCII locales, the systemd unit, the TCP timeout, encrypted Parquet | Fixed: `test_streams.py`, `test_kit_check.py`, `test_systemd_unit.py`, `test_endpoint.py`, `test_committed_rows.py` |

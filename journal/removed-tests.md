@@ -19,6 +19,8 @@ Of 417 test functions, 106 tested only a deleted mechanism, 233 have a replaceme
 | Rounds of 60 ms | One delayed worker doubles the time. A slow leader makes 40 rounds take 13.8 s, for a limit of 5.9 s |
 | Naming under churn, and after 30 short absences among six workers | Returned workers are named in 2 of 3 and in 2 of 5 seeds |
 
+The step hooks, the cursor rule, the two co-signers, `process_chaos`, and the naming of a built-in model's workers were fixed afterwards. The other findings are known issues.
+
 ## Removed tests, by file
 
 A name omits `test_`. The columns count deleted mechanisms, replacements, ports and changed behavior.
