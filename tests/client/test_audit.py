@@ -1,11 +1,13 @@
 """How `gradmesh audit` combines the workers' online verdicts."""
 
+from functools import partial
 from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
 
 from gradmesh.client import audit
+from gradmesh.client.cluster import Cluster
 from gradmesh.protocol import AuditVerdict, Finding, create_status
 from gradmesh.simulation.weight_test import create_topology
 from tests.monitoring.fixtures import create_manifest
@@ -36,6 +38,7 @@ def audit_statuses(monkeypatch, statuses, sample_size=5):
         get_addresses=dict,
         query_members=lambda: SimpleNamespace(answers=answers[:sample_size]),
     )
+    cluster.count_liars = partial(Cluster.count_liars, cluster)
     monkeypatch.setattr(audit, "open_cluster", lambda _: cluster)
     monkeypatch.setattr(audit, "update_membership", lambda _: cluster)
     monkeypatch.setattr(audit, "query_all_workers", lambda *_: SimpleNamespace(answers=answers))
