@@ -222,6 +222,16 @@ def test_the_repair_of_an_outage_is_not_lengthened_for_one_long_absence():
     assert log.finish_job().missing_workers == (7,) and log.ledger.extension_rounds < 200
 
 
+@pytest.mark.parametrize(("start", "has_expired_rows"), [(750, True), (850, False)])
+def test_under_churn_a_custom_model_repairs_a_late_outage_of_a_site(start, has_expired_rows):
+    log = JobLog(60)
+    for index in range(3):
+        log.append_rounds(1, [index])
+    log.append_rounds(start)
+    log.append_rounds(100, range(10, 20), has_expired_rows=has_expired_rows)
+    assert not log.finish_job().missing_workers
+
+
 def test_earlier_churn_does_not_prevent_the_restore_of_a_custom_models_late_absence():
     log = JobLog(30)
     for index in range(3):

@@ -171,14 +171,14 @@ def record_step(
         absent_weight = sum_weights(workers, is_absent & workers["is_member"])
         fraction = absent_weight / (absent_weight + sum_weights(workers, is_contributing) or 1.0)
         # The loss from a shift of the shared parameters grows with the square of that fraction.
-        error = min(1.0, 2 * fraction * fraction) * (fraction > OUTAGE_FRACTION)
+        min_error = (not settings.has_row_owners) * _UNPROTECTED_ERROR
+        error = min(1.0, max(min_error, 2 * fraction * fraction)) * (fraction > OUTAGE_FRACTION)
         accounts["initial_deficit"] += factor / memory * ~workers["is_expected"]
         accounts["debt"] += share * is_absent
         accounts["missed_count"] += is_absent
         accounts["missed_rate"] += rate * is_absent
         accounts["deficit"] += factor / memory * (1.0 if is_strict else error) * is_absent
-        if not settings.has_row_owners:
-            accounts["unprotected_deficit"] += factor / memory * _UNPROTECTED_ERROR * is_absent
+        accounts["unprotected_deficit"] += factor / memory * min_error * is_absent
         recent_error = error if ignores_late_returns else 1.0
         accounts["recent_deficit"] += recent_discount * recent_error * is_absent
     return ModelProgress(

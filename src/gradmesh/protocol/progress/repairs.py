@@ -7,6 +7,8 @@ workers at once. journal/absence-rules.md compares the alternatives.
 from collections.abc import Iterator, Sequence
 from itertools import zip_longest
 
+import numpy as np
+
 from gradmesh.protocol.progress.accounts import (
     RECENT_DISCOUNT,
     TARGET_TOLERANCE,
@@ -35,6 +37,8 @@ _MAX_SETTLING_STEPS = 20
 _MAX_EXTENDED_FRACTION = 0.25
 # Early stopping may select a version before a debt above this part of a share is repaid.
 _MAX_VALIDATED_DEBT = 0.2
+# In an isolated outage, each absent worker misses this part of the steps.
+_ISOLATED_FRACTION = 0.9
 # A user's schedule may decay far sooner than a linear one, so a small job expects this part of it.
 _UNKNOWN_SCHEDULE_FRACTION = 0.1
 # The first gradients dominate an optimizer's moments, and so outweigh their own steps.
@@ -166,7 +170,9 @@ class RepairPlanner:
                 return True
         # To repair every such deficit would cost a tenth of a job with churn.
         ratio = model.accounts["unprotected_deficit"][is_claimant].max() / WEIGHT_TOLERANCE
-        is_isolated = (model.accounts["missed_count"] > saved.accounts["missed_count"]).sum() == 1
+        missed_counts = model.accounts["missed_count"] - saved.accounts["missed_count"]
+        min_count = _ISOLATED_FRACTION * step_count
+        is_isolated = np.array_equal(missed_counts > 0, is_claimant & (missed_counts > min_count))
         if is_isolated and find_decay_position(ratio, 0, settings) < model.position:
             return True
         position = self._needs.find_position(is_claimant, WEIGHT_TOLERANCE, settings.rounds)
