@@ -55,14 +55,29 @@ on 20 workers and seed 21, as the rise of the held-out loss.
 
 - **The mean** vanishes at a stationary point, so I expected it to give attackers nothing. But an adaptive optimizer takes many rounds to cancel a hotspot attacker's push,
   and until then that push is the mean. It also widens the limits in the first rounds, when all workers agree and nobody needs it.
-- **The rank** needs `2f + 1` honest workers beyond half of their limits. Attackers with twice that limit have the force of `2f` such workers, so they cannot hold them there.
-  In the attack tasks the factor was about 0.8, and so had no effect: 10 of 12 cells were equal to the old ones within 0.1 points.
+- **The rank** needs `2f + 1` honest workers beyond half of their limits.
+  In these lockstep attacks the factor was about 0.8, and so had no effect: 10 of 12 cells were equal to the old ones within 0.1 points.
 - **Not clipping sums against other sums** was rejected on paper. It leaves the flat tree and the groups of a 900-worker job as they were. A forged sum of 150 workers could also
   have 150 signed lengths, in any direction, where an honest one has about 12. Signed lengths only confirm a sum's score instead.
 - **More calibrations** gained nothing, as the first table shows.
 - **Averages that outlive a term** need a handover between parents whose groups differ. A single term still had 0.868, so they would not suffice.
 
 What remains is a single worker whose push is 4 times the median in a term's first rounds, where an average has not yet smoothed it. That is the 0.992.
+
+## Attackers drove the factor
+
+I had argued that attackers with twice the limit have the force of only `2f` such workers, and so cannot hold `2f + 1` there. The full simulated table refuted that, in a cell that I had not run in lockstep:
+logistic regression on the long task with `--fast`, and the Newton attack without the holdout. A bias that is shaped for the norm is short there, and the gradients that resist it are not.
+
+| Rule | Rise of the loss | Largest factor | Honest oscillating jobs |
+|---|---|---|---|
+| No factor | 3.5% | | Named |
+| Twice the score. Signed lengths confirm only sums | 88% | 2.8 | Not named |
+| At most the signed length over the median one, for every input | 52% | 2.7 | Not named |
+| That, and only for scores above 0.9 | 3.6% | 1.1 | The 24-round test named a site |
+| **Twice the smaller of the score and the signed length's own score** | 4.7% | 1.4 | Not clipped: 24 workers flat and in sites, and 48 |
+
+The last rule is in the code. The replays above used the second one, so 240 workers and long terms were not repeated with it.
 
 ## Wrong guesses
 

@@ -4,6 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from gradmesh.protocol import InfluenceConfig
+from gradmesh.protocol.reduce.clipping import compute_clip, create_clip_input
 from gradmesh.protocol.reduce.summing import compute_clip_factors
 from tests.protocol.parents import CONTEXT, create_context, create_push, list_inputs, sum_pushes
 
@@ -29,6 +30,14 @@ def test_a_few_long_pushes_widen_no_limit(long_count):
 
 def test_more_long_pushes_are_not_clipped():
     assert not compute_clip_factors(sum_workers(3 * ATTACKER_COUNT + 1))
+
+
+def test_high_scores_widen_no_limit_if_the_signed_lengths_are_usual():
+    """An attacker can cause those scores, with a bias that many workers resist."""
+    inputs = [create_clip_input(create_push(i, 0, 3 if i < 10 else 1)) for i in range(40)]
+    assert compute_clip(inputs, CONTEXT).medians.radius_factor > 1.5
+    inputs = [item._replace(lengths=[1.4 if i < 10 else 1]) for i, item in enumerate(inputs)]
+    assert compute_clip(inputs, CONTEXT).medians.radius_factor == 1
 
 
 def test_a_long_sum_passes_only_if_its_workers_have_signed_long_totals():

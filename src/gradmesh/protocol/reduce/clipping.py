@@ -192,16 +192,15 @@ def _compute_radius_factor(
 ) -> float:
     """Return the factor on all limits, which exceeds 1 if more workers need it than can attack.
 
-    At most `f` of those above the rank attack, and the others are too many to be moved there by
-    attackers with the resulting limits. A sum can be forged, so its signed lengths must confirm it.
+    At most `f` of those above the rank attack. Signed lengths must confirm a score: a sum can be
+    forged, and a bias that harms many workers lengthens their averages more than their pushes.
     """
     median_length = statistics.median_low([x for item in inputs for x in item.lengths] or [0.0])
+    max_length = context.settings.influence.limit * median_length + _TINY
     factors: list[float] = []
     for item, score in zip(inputs, scores.tolist(), strict=True):
-        factor = _RANK_MARGIN * score
-        if len(item.lengths) > 1:
-            factor = min(factor, statistics.median_low(item.lengths) / (median_length + _TINY))
-        factors += [factor] * len(item.lengths)
+        length_score = statistics.median_low(item.lengths or [0.0]) / max_length
+        factors += [_RANK_MARGIN * min(score, length_score)] * len(item.lengths)
     rank = (1 + _RANK_MARGIN) * context.roster.attacker_count
     previous = context.clip_state.medians
     decayed = 1 + _RADIUS_FACTOR_DECAY * (previous.radius_factor - 1) if previous else 1.0
