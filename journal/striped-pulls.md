@@ -61,7 +61,8 @@ The first result therefore read 0.52, until I scored the workers separately.
 
 ## Dense models
 
-A dense 40M round took 5.7 s with stripes, and 8 s before, on other machines of that kind. The pull takes 0.5 s of that.
+A dense 40M round took 5.7 s with stripes, and 8 s before, on other machines of that kind. With the later changes, a cheaper clip and faster machines, it took 3.6 s.
+Of the 5.7 s, the pull took about 0.5 s.
 A head receives 280 MB from its site at 250 MB/s, and then exchanges 240 MB each way with the other roots in about 2.4 s. Its two sums take 0.8 and 0.7 s.
 No schedule of whole vectors gets near 2 s on these machines. Only striped sums do, in which no worker sees a whole push.
 I did not build them: the clip needs each push's fold, which has 1 MB for each owner of a stripe, and every owner would need checks of its own.
