@@ -280,6 +280,14 @@ def test_an_added_worker_is_listed_and_named_until_a_model_can_have_adapted(roun
     assert log.plan.round == 1000
 
 
+@pytest.mark.parametrize("round_count", [0, 1])
+def test_only_the_first_step_waits_for_an_added_worker(round_count):
+    log = JobLog()
+    log.append_rounds(round_count)
+    log.append_amendment("add", 6)
+    assert log.plan.required_mask == (0 if round_count else 2**7 - 1)
+
+
 def test_an_addition_after_a_removal_repeats_nothing():
     log = JobLog(rounds=200)
     log.append_rounds(20)

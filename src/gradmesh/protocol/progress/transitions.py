@@ -73,6 +73,9 @@ class _TransitionBuilder:
         ledger.membership_version, self._has_new_snapshots = amendment.version, True
         self._workers = copy_table(self._workers.tobytes(), WORKER_TYPE, row_count)
         participation.amend_workers(self._workers, amendment, membership)
+        if amendment.action == "add" and not ledger.round:
+            # The first step waits for it, as for the provisioned workers.
+            ledger.required = encode_mask(pack_mask(self._workers["is_member"]))
         ledger.model = amend_accounts(ledger.model, amendment, row_count)
         for index, item in self._snapshots.items():
             model = amend_accounts(item.model, amendment, row_count)
