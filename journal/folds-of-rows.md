@@ -111,5 +111,8 @@ Lockstep, logistic regression with `--fast`, seed 21, the Newton attack with the
 | A parallel factor of 1.2, not 1.5 | 36.8% | | |
 | A fold four times as large | | | 5.3% |
 
+**Open:** in the simulator, the attack with a decoy now costs the MLP on hotspots 51% with `--fast`, or 0.27 C, against 36% at 5c054083. The result has the same bits before and after
+the changes above and the factor on all limits, so an earlier commit changed it. I did not find which, or whether it is the noise of that attack.
+
 The hotspot cell is the label allowance at work, and not the sparse table. No honest worker of that seed was clipped with these factors. But at 0.7 the honest hotspot in `test_clipping.py` is at its limit,
 and a parallel factor of 1.25 has clipped an honest shard before (clipping.md). Clipping honest workers is the worse fault, so the factors stay.
