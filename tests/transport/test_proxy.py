@@ -15,6 +15,7 @@ from gradmesh.transport.proxy import find_proxy, parse_proxy
 from tests.provisioning.test_deployment import create_site, start_worker
 from tests.transport.mesh import HOST, run_with_mesh
 from tests.worker.jobs import wait_for_status
+from tests.workspace import ENDLESS_ROUNDS, TRAIN
 
 
 class TunnelHandler(StreamRequestHandler):
@@ -63,9 +64,9 @@ def start_proxy(response=None):
         ("192.0.2.7", "192.0.2.0/24", False),
         ("192.0.2.7", "192.0.3.0/24,192.0.2.70,::1", True),
         ("2001:db8::1", "[2001:db8::1]", False),
-        ("127.0.0.5", "", False),
-        ("::1", "", False),
-        ("localhost", "", False),
+        ("127.0.0.5", "", True),
+        ("localhost", "", True),
+        ("127.0.0.5", "localhost,127.0.0.0/8", False),
     ],
 )
 @pytest.mark.parametrize("change_case", [str.lower, str.upper])
@@ -146,3 +147,15 @@ def test_worker_trains_through_the_proxy_of_its_option(workspace):
         for process in (start_worker(workspace, 1, options=["--proxy", proxy.address]), first):
             workspace.finish(process)
         assert len(proxy.requests) > request_count
+
+
+def test_local_run_and_its_commands_use_no_proxy(workspace, monkeypatch):
+    workspace.create_weight_job([2, 2], ENDLESS_ROUNDS)
+    with start_proxy(b"HTTP/1.1 403 Forbidden\r\n\r\n") as proxy:
+        monkeypatch.setenv("https_proxy", proxy.address)
+        launcher = workspace.start(*TRAIN)
+        workspace.wait_for_round(5)
+        assert "a quorum has logged" in workspace.run("set", "run", "reroute_rounds=20")
+        workspace.run("stop", "run")
+        workspace.finish(launcher, exit_code=1)
+    assert proxy.requests == []

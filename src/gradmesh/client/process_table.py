@@ -20,7 +20,7 @@ from gradmesh.paths import add_error_filename
 from gradmesh.protocol import MAX_WORKER_COUNT, Member, NetworkConfig
 from gradmesh.provisioning.manifest import PROTOCOL_VERSION
 from gradmesh.storage.lock import find_lock_holder
-from gradmesh.transport.handshake import Address
+from gradmesh.transport.handshake import Address, DirectAddress
 from gradmesh.worker.heap import release_free_pages
 from gradmesh.worker.host import WorkerHost
 from gradmesh.worker.load import Clock, DilatedClock
@@ -92,7 +92,7 @@ class ProcessTable:
 
     def get_address(self, index: int) -> Address | None:
         port = int(self.rows["port"][index])
-        return (LOOPBACK_HOST, port) if port and self.find_pid(index) else None
+        return DirectAddress((LOOPBACK_HOST, port)) if port and self.find_pid(index) else None
 
     @contextmanager
     def hold_start_lock(self, *, is_exclusive: bool) -> Iterator[None]:

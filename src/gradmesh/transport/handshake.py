@@ -35,6 +35,10 @@ from gradmesh.transport.resolver import resolve_host
 Address = tuple[str, int]
 
 
+class DirectAddress(tuple[str, int]):
+    """The address of a worker of a local run, to which no proxy applies."""
+
+
 class Hello(msgspec.Struct, frozen=True):
     """A range of protocol versions, and three fingerprints that must equal the peer's.
 
@@ -99,7 +103,7 @@ def check_hello(local: Hello, remote: Hello, *, is_control: bool = False) -> Non
 async def connect_socket(connection: Connection, address: Address, timeout: float) -> None:
     """Connect directly, or through the proxy that the environment names for this host."""
     try:
-        proxy = find_proxy(address[0])
+        proxy = None if isinstance(address, DirectAddress) else find_proxy(address[0])
         request = proxy and TunnelRequest(proxy, address)
     except (InputError, UnicodeError) as error:
         raise ProxyError(f"Cannot use the proxy: {error}.") from None

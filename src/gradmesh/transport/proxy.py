@@ -14,7 +14,6 @@ from gradmesh.transport.errors import LinkError, ProxyError
 
 # The option `--proxy` sets it, so that child processes inherit the value.
 PROXY_VARIABLE = "GRADMESH_PROXY"
-_LOOPBACK_HOSTS = "localhost,127.0.0.0/8,::1"
 _MAX_RESPONSE_BYTES = 16384
 _STATUS_LINE = re.compile(rb"HTTP/1\.\d (\d{3})\b")
 # With these, a proxy reports that the destination has refused the connection.
@@ -41,13 +40,9 @@ def parse_proxy(url: str, source_name: str) -> Proxy:
 
 def find_proxy(host: str) -> Proxy | None:
     """Raise InputError if the proxy that applies to `host` has an invalid URL."""
-    excluded_hosts = _read_variable("no_proxy")
-    if url := os.environ.get(PROXY_VARIABLE):
-        name = PROXY_VARIABLE
-    else:
-        name, url = "https_proxy", _read_variable("https_proxy")
-        excluded_hosts += f",{_LOOPBACK_HOSTS}"
-    if not url or any(_is_match(host, item) for item in re.findall(r"[^,\s]+", excluded_hosts)):
+    name = PROXY_VARIABLE if os.environ.get(PROXY_VARIABLE) else "https_proxy"
+    url, patterns = _read_variable(name), re.findall(r"[^,\s]+", _read_variable("no_proxy"))
+    if not url or any(_is_match(host, pattern) for pattern in patterns):
         return None
     return parse_proxy(url, name)
 
