@@ -31,7 +31,7 @@ At a constant rate, the model itself was up to 2.4% above the fixed job. An expo
 I guessed wrong twice.
 
 1. The first version took the default `l2` for 10⁹ rounds, which is its upper limit. The MLP was 1.1% to 1.4% above fixed on c and r, also after a decay. I first suspected the average.
-2. The default for 2,000 rounds repaired that. Then an independent tester ran data with many rare keys for longer: on t, the loss rose from 0.396 to 0.463 by round 16,000. My data had none.
+2. The default for 2,000 rounds repaired that. Then an independent test ran data with many rare keys for longer: on t, the loss rose from 0.396 to 0.463 by round 16,000. My data had none.
 
 An embedding and the weights above it form a product, so `l2` acts on them as a threshold. Noise passes it if it is below about `sqrt(p (1 - p) / m)`, the standard error of the mean label.
 A fifth of the upper limit was not enough: u rose by 4% within 4,000 rounds, and w overfitted too. These are the losses at round 2,000 and at the last one measured, 16,000 or as given.
@@ -73,4 +73,4 @@ The plan also ended a debt after one data window. The log has no clock, so that 
 With two real workers and 40M parameters, exports without a pause ran at 0.87 of the pace, and took 7 s each. The cost is TLS on the workers' event loops.
 A limit of 100 Mbit/s gave 0.99 and 32 s. Rounds are synchronous, so spreading the stripes over workers gains nothing, and that code went.
 
-The tester found that workers which had missed a restore gave out the discarded model. The command now compares their log with the kit.
+An independent test found that workers which had missed a restore gave out the discarded model. The command now compares their log with the kit.

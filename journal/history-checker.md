@@ -12,23 +12,23 @@ the protocol. A test asserts that it imports nothing from `protocol`, `kernels` 
 
 | Source | Requirement | Rule, or what else holds it |
 |---|---|---|
-| Promise 1, design 3 | A push is sent only after it is durable | `push_durability` |
-| Design 4, 9 | One share for each sequence number; a window of one | `push_immutability` |
-| Design 3 | A receipt is sent only after it is durable | `receipt_durability` |
+| Promise 1 | A push is sent only after it is durable | `push_durability` |
+| The gossip protocol | One share for each sequence number; a window of one | `push_immutability` |
+| The gossip protocol | A receipt is sent only after it is durable | `receipt_durability` |
 | Promise 1 | Applied once and in order | `exactly_once` |
-| Design 5, check 3 | Applied only if sent, with that content and generation | `authenticity` |
-| Design 4 | Both ends agree on the accepted fraction; the rest is refunded | `settlement`, `balance` |
-| Design 4, 5 | Every checkpointed balance, current or retired, is the sum of its flows | `balance` |
-| Promise 2, design 5 | In each generation, balances + in flight = 0 | `conservation` |
-| Design 5, 9 | A reset follows a loss | `conservation` with `expect_delivery` |
-| Promise 4, design 2, 4 | Pushes of cut-off workers and on broken links are settled in the end | `delivery` |
-| Promise 3, design 9 | A restart has every synced record; an intact ledger is never abandoned | `recovery` |
-| Design 9 | A start hears from a peer before it publishes a round or a push | `recovery` |
-| Promise 3, design 8 | A published round is durable, and never falls | `round_durability`, `round_monotonicity` |
-| Design 2 | Messages use only links that may be dialed | `dial_rules` |
-| Design 5 | Message faults and restarts cause no reset | counted (`generations`), not judged |
-| Promise 4, design 8 | Others keep training; bounded lead; consensus; missing workers named | not checked here |
-| Design 9 | Models are durable before they are served; flat disk use; one process a directory | not checked here |
+| The gossip protocol | Applied only if sent, with that content and generation | `authenticity` |
+| The gossip protocol | Both ends agree on the accepted fraction; the rest is refunded | `settlement`, `balance` |
+| The gossip protocol | Every checkpointed balance, current or retired, is the sum of its flows | `balance` |
+| Promise 2 | In each generation, balances + in flight = 0 | `conservation` |
+| The gossip protocol | A reset follows a loss | `conservation` with `expect_delivery` |
+| Promise 4 | Pushes of cut-off workers and on broken links are settled in the end | `delivery` |
+| Promise 3 | A restart has every synced record; an intact ledger is never abandoned | `recovery` |
+| The gossip protocol | A start hears from a peer before it publishes a round or a push | `recovery` |
+| Promise 3 | A published round is durable, and never falls | `round_durability`, `round_monotonicity` |
+| The gossip protocol | Messages use only links that may be dialed | `dial_rules` |
+| The gossip protocol | Message faults and restarts cause no reset | counted (`generations`), not judged |
+| Promise 4 | Others keep training; bounded lead; consensus; missing workers named | not checked here |
+| The gossip protocol | Models are durable before they are served; flat disk use; one process a directory | not checked here |
 
 Conservation is summed over the last durable states only. Any earlier consistent cut follows from
 the other rules, because both ends of each push agree and every checkpoint equals the replay.

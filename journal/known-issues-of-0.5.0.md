@@ -1,6 +1,6 @@
 # What became of the known issues of release 0.5.0
 
-**Problem.** The list went from 58 issues to 14 with the rewrite of the core, and nobody had traced each one. The tester matched each with a test or a passage of the manual.
+**Problem.** The list went from 58 issues to 14 with the rewrite of the core, and nobody had traced each one. An independent review matched each with a test or a passage of the manual.
 The numbers are those of the README at 5882aca, in order. A name omits `test_`. *Open* means a line in docs/known-issues.md, with a strict expected failure.
 
 | No. | Issue | Outcome |

@@ -4,7 +4,7 @@
 
 The tests ran on one kernel, one file system and the newest release of each library, and the simulator
 models a disk and a network as their authors understood them. A wrong belief about a system call or a
-library is invisible to both. An engineer who had written none of the code read it against the
+library is invisible to both. An independent review read the code against the
 documentation, and tested each doubt with an experiment.
 
 Sources: Linux man-pages 6.03, excerpts of the kernel's `fs/locks.c`, the installed packages' sources, and

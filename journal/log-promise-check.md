@@ -1,6 +1,6 @@
 # Independent check of the replicated log's promises
 
-The tester wrote none of the code. The runs used commits c6a4c3b and a9d1a7a on one shared machine.
+The check was written independently of the code. The runs used commits c6a4c3b and a9d1a7a on one shared machine.
 Each scenario ran once or twice, so a pass is weak evidence against rare races.
 
 ## Method

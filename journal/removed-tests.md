@@ -1,7 +1,7 @@
 # The tests that the rewrite of the core removed
 
 **Problem.** 417 test names of release 0.5.0 (5882aca) were gone at 5c054083, and nobody had checked that each promise still had a test as strict.
-The tester, who wrote none of the code, read each of those tests, and compared the assertions of every test that kept its name. The classes are model-labelled.
+An independent review read each of those tests, and compared the assertions of every test that kept its name. The classes are model-labelled.
 
 Of 417 test functions, 106 tested only a deleted mechanism, 233 have a replacement, and 41 had none and were ported.
 37 checked a behavior that the design changes on purpose, as the manual states. A port that failed became a strict expected failure, at 088f6fce.

@@ -22,5 +22,5 @@ In two simulations of 24 defended workers that kept 1, 1/10 or 1/50 of their neg
 | **Any path with the part `s3:` is an object** | A local directory cannot have that name |
 
 A scan is one listing, whose sizes and times answer the later `stat` calls. Table logs are refused, since their libraries would each need the credentials.
-The tests use moto's server, which installs from PyPI. A trial with MinIO showed that a wrong key gave "matches no object", because a glob skips
+The tests use moto's server, which is a Python package. A trial with MinIO showed that a wrong key gave "matches no object", because a glob skips
 directories that it may not read.

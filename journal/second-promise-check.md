@@ -1,6 +1,6 @@
 # Second independent check of the replicated log
 
-The tester wrote none of the code. The runs used commits e975008 to fa526c0c, on four cores of a machine with a load average of 30 to 160.
+The check was written independently of the code. The runs used commits e975008 to fa526c0c, on four cores of a machine with a load average of 30 to 160.
 Most scenarios ran once, so a pass is weak evidence against rare races. log-promise-check.md has the first check.
 
 ## Method
@@ -69,7 +69,7 @@ These scripts use only the command line. They were adapted to the names of the l
 
 ## Tests of 0.5.0 that are gone or changed
 
-At e975008, 408 test names of 0.5.0 were gone, and 298 were new. The tester compared the names and every changed assertion, and read the files on weights, absences, links, validations and upgrades.
+At e975008, 408 test names of 0.5.0 were gone, and 298 were new. The check compared the names and every changed assertion, and read the files on weights, absences, links, validations and upgrades.
 Most went with their mechanism or were renamed. These checked a promise, and had no replacement as strict:
 
 | Test | Now |
@@ -92,7 +92,7 @@ Most went with their mechanism or were renamed. These checked a promise, and had
 ## Known wrong answers of 0.5.0
 
 Each fault was matched with a test by name. Those tests ran at 5f11e8c0, and 140 cases passed and two were skipped. The few that were not run are
-those of a loop's statistics and of lowered honest weights. The tester did not repeat the original measurements.
+those of a loop's statistics and of lowered honest weights. The check did not repeat the original measurements.
 
 | State | Fault |
 |---|---|

@@ -1,6 +1,6 @@
 # Independent check of continuous jobs, steering and time windows
 
-The tester wrote none of the code, and used only the manual and the command line. The runs used commits a31b2235 to 94e5d98e, on three cores of a busy machine.
+The check was written independently of the code, and used only the manual and the command line. The runs used commits a31b2235 to 94e5d98e, on three cores of a busy machine.
 Three scenarios, with stripes, `set`, `restore`, `finish` and an extension, passed again from 505b2e67 on. The first one exceeded its 200 s beside the other two, and took 154 s alone.
 Most scenarios ran once or twice, so a pass is weak evidence against rare races.
 

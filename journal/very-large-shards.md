@@ -2,7 +2,7 @@
 
 ## Problem
 
-The brief's workers have 2 TB each, which is 61 billion of our rows. At the measured million rows a second or less, the summary would take 17 hours or more.
+The target's workers have 2 TB each, which is 61 billion of our rows. At the measured million rows a second or less, the summary would take 17 hours or more.
 A start also read every label, and `train` hashed every byte. The benchmark for this had stopped measuring it: its hard links were in one directory, and counted once.
 
 ## Changes
