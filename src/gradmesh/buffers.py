@@ -35,10 +35,6 @@ def allocate_array(size: int, dtype: np.dtype[Any]) -> NDArray[Any]:
     return array
 
 
-def allocate_like(vector: NDArray[Any]) -> NDArray[Any]:
-    return allocate_array(len(vector), vector.dtype)
-
-
 def allocate_bytes(byte_count: int) -> memoryview:
     return allocate_array(byte_count, np.dtype(np.uint8)).data
 

@@ -6,7 +6,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from gradmesh.data import parquet_files
+from gradmesh.data import parquet_row_groups
 from gradmesh.errors import InputError
 from tests.data.rows import iterate_rows
 
@@ -50,7 +50,7 @@ def write_pages(path, page_lengths, chunks, version=1):
 
 @pytest.fixture(params=[2, 4, 6, 100], autouse=True)
 def set_batch_size(request, monkeypatch):
-    monkeypatch.setattr(parquet_files, "_MAX_CHUNK_ROW_COUNT", request.param)
+    monkeypatch.setattr(parquet_row_groups, "_MAX_CHUNK_ROW_COUNT", request.param)
 
 
 @pytest.mark.parametrize("version", [1, 2])

@@ -19,7 +19,8 @@ from gradmesh.data.encoding import FeatureEncoding
 from gradmesh.data.files import is_parquet, read_chunks, translate_read_errors
 from gradmesh.data.keys import encode_keys
 from gradmesh.data.memo import Memo
-from gradmesh.data.parquet_files import count_live_rows, open_parquet, read_statistics
+from gradmesh.data.parquet_files import count_live_rows, read_statistics
+from gradmesh.data.parquet_row_groups import open_parquet
 from gradmesh.data.sources import ALL_TIMES, Source, iterate_group_slices
 from gradmesh.data.values import parse_labels, parse_row_times
 

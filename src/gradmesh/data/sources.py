@@ -14,7 +14,8 @@ from numpy.typing import NDArray
 from gradmesh.data.columns import Column, ColumnSelection
 from gradmesh.data.data_file import DataFile
 from gradmesh.data.files import is_parquet, read_chunks, translate_read_errors
-from gradmesh.data.parquet_files import count_live_rows, open_parquet
+from gradmesh.data.parquet_files import count_live_rows
+from gradmesh.data.parquet_row_groups import open_parquet
 
 # The summary of that many rows takes minutes.
 MAX_SUMMARIZED_ROW_COUNT = 1 << 27

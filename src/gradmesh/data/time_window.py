@@ -27,7 +27,8 @@ from gradmesh.data.files import (
     translate_read_errors,
 )
 from gradmesh.data.memo import Memo
-from gradmesh.data.parquet_files import count_stored_rows, open_parquet, read_statistics
+from gradmesh.data.parquet_files import count_stored_rows, read_statistics
+from gradmesh.data.parquet_row_groups import open_parquet
 from gradmesh.data.sources import (
     ALL_TIMES,
     Source,

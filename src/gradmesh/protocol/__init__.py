@@ -1,7 +1,6 @@
 """The worker state machine. It imports no socket, file, clock or global random source."""
 
 from gradmesh.protocol.consensus.certificates import Verifier
-from gradmesh.protocol.consensus.log import read_entry
 from gradmesh.protocol.consensus.members import (
     Amendment,
     AmendmentAction,
@@ -21,7 +20,6 @@ from gradmesh.protocol.node import Node
 from gradmesh.protocol.overlay.trees import TreePlan
 from gradmesh.protocol.progress.job_state import (
     JobState,
-    StoredEntry,
     decode_job_state,
     encode_job_state,
 )
@@ -119,7 +117,6 @@ from gradmesh.protocol.wire.status import (
     AuditVerdict,
     CheckpointStatus,
     Finding,
-    FindingKind,
     MemberStatus,
     TermStatus,
     Verdict,
@@ -157,7 +154,6 @@ __all__ = [
     "EntryId",
     "Envelope",
     "Finding",
-    "FindingKind",
     "Gradient",
     "GradientTask",
     "HardState",
@@ -197,7 +193,6 @@ __all__ = [
     "Site",
     "Step",
     "Store",
-    "StoredEntry",
     "StoredState",
     "Stripe",
     "StripeRequest",
@@ -244,7 +239,6 @@ __all__ = [
     "list_push_bits",
     "override_table",
     "read_checkpoint",
-    "read_entry",
     "read_stored_state",
     "replay_log",
     "replay_total",

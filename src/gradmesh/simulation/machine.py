@@ -149,9 +149,6 @@ class SimulatedMachine(ABC):
             delay = max(deadline - self._now, 0) / self._clock_rate + 1e-9
             self._call_later(delay, partial(self._expire_timer, deadline))
 
-    def _sample_half_sync(self) -> float:
-        return self._sample_duration(self.timing.sync_seconds / 2)
-
     def _expire_timer(self, deadline: float, _: Node) -> None:
         if deadline == self._timer_deadline:
             self._timer_deadline = math.inf

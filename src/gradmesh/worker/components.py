@@ -3,7 +3,6 @@
 from collections.abc import Callable
 from contextlib import ExitStack
 from dataclasses import dataclass
-from pathlib import Path
 
 from gradmesh.monitoring.recorder import HistoryRecorder
 from gradmesh.protocol import Learner, Membership, Node
@@ -25,7 +24,6 @@ class WorkerComponents:
     index: int
     kit: Kit
     membership: Membership
-    state_directory: Path
     exit_stack: ExitStack
     event_log: EventLog
     observer: Observer

@@ -101,7 +101,6 @@ def run_learner(
                 index=index,
                 kit=kit,
                 membership=membership,
-                state_directory=state_directory,
                 exit_stack=exit_stack,
                 event_log=event_log,
                 observer=observer,

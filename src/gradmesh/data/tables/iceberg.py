@@ -16,7 +16,7 @@ from pyiceberg.table.metadata import TableMetadata
 from pyiceberg.table.puffin import PuffinFile
 from pyiceberg.transforms import IdentityTransform
 
-from gradmesh.data.parquet_files import open_parquet, read_row_groups
+from gradmesh.data.parquet_row_groups import open_parquet, read_row_groups
 from gradmesh.data.tables import records
 from gradmesh.data.tables.iceberg_versions import (
     fetch_catalog_version,

@@ -221,9 +221,6 @@ class LinkTable:
         link = self._links.get((peer, True))
         return link is None or now < link.asked_at + self.timeout_seconds
 
-    def list_failed_peers(self, now: float) -> list[int]:
-        return [peer for peer, _ in self._links if not self.is_responsive(peer, now)]
-
     def mark_due(self, links: Iterable[Link]) -> None:
         self.due_links.update(dict.fromkeys(links))
 

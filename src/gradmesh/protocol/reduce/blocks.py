@@ -6,7 +6,7 @@ from collections.abc import Sequence
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
-from gradmesh.arrays import BLOCK_SIZE, Buffer, FloatVector
+from gradmesh.arrays import Buffer, FloatVector
 from gradmesh.kernels.shares import Blocks, count_share_bytes, decode_values, encode_share
 from gradmesh.kernels.sketches import Sketch, sketch_blocks
 from gradmesh.kernels.vectors import compute_magnitude
@@ -47,10 +47,6 @@ def list_push_bits(tracking: TrackingConfig, layout: VectorLayout) -> list[int]:
 def list_min_sum_bits(vector: Vector, parameter_count: int) -> list[int]:
     table_bits = (select_bits(None, t.row_count * t.width, t.width) for t in vector.tables)
     return [select_bits(None, _count_dense_values(vector, parameter_count)), *table_bits]
-
-
-def compute_padded_size(parameter_count: int) -> int:
-    return -(-parameter_count // BLOCK_SIZE) * BLOCK_SIZE
 
 
 def compute_dither(index: int, entry_index: int) -> float:
