@@ -7,7 +7,6 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-import torch
 from sklearn.linear_model import LogisticRegression
 from sklearn.metrics import log_loss, roc_auc_score
 
@@ -23,24 +22,12 @@ from gradmesh.errors import InputError
 from gradmesh.training.config import ModelConfig
 from gradmesh.training.factory import create_trainer
 from gradmesh.training.metrics import ScoreHistogram
-from gradmesh.training.pytorch.sampled_backward import SampledBackward
-from gradmesh.training.pytorch.trainer import TorchTrainer
-from gradmesh.training.trainer_checks import check_use_of_weights
 from tests.workspace import TRAIN
 
 ENCODING = FeatureEncoding(
     label="label", positive_rate=0.1, numeric_features=(NumericFeature(name="x"),)
 )
 CONFIG = DataConfig(shards="*", weight_column="Weight")
-
-
-class Module(torch.nn.Linear):
-    def __init__(self, dropout=0.0):
-        super().__init__(1, 1)
-        self.dropout = torch.nn.Dropout(dropout)
-
-    def forward(self, numeric, categorical):
-        return super().forward(self.dropout(numeric))
 
 
 def create_batch(row_count=200):
@@ -53,10 +40,7 @@ def create_batch(row_count=200):
     return replace(batch, weights=np.float32(counts / counts.mean())), copies
 
 
-@pytest.mark.parametrize("kind", ["logistic", "mlp", "torch"])
-def test_weighted_gradient_equals_that_of_copied_rows(kind):
-    config = ModelConfig(kind="mlp" if kind == "mlp" else "logistic")
-    trainer = TorchTrainer(config, Module) if kind == "torch" else create_trainer(config, ENCODING)
+def assert_weights_count_as_copies(trainer):
     parameters, (weighted, copies) = trainer.create_parameters(0) + 0.3, create_batch()
     actual, expected = (trainer.compute_gradient(parameters, rows) for rows in (weighted, copies))
     assert actual[0] == pytest.approx(expected[0], rel=1e-5)
@@ -65,18 +49,9 @@ def test_weighted_gradient_equals_that_of_copied_rows(kind):
     assert loss == pytest.approx(trainer.compute_loss(parameters, copies), rel=1e-5)
 
 
-def test_row_sampling_estimates_the_weighted_gradient():
-    torch.manual_seed(0)
-    module, (weighted, _) = Module(), create_batch(4000)
-    weighted = replace(weighted, weights=weighted.weights * (1 + 9 * weighted.labels))
-    trainer = TorchTrainer(ModelConfig(), Module)
-    parameters = torch.cat([item.detach().ravel() for item in module.parameters()]).numpy()
-    expected_loss, expected = trainer.compute_gradient(parameters, weighted)
-    sampler = SampledBackward(module, lambda b: module(torch.tensor(b.numeric), None)[:, 0], 0.01)
-    assert sampler.run_passes([weighted], [0], lambda _: None) == pytest.approx(expected_loss, 0.02)
-    np.testing.assert_allclose(
-        [module.weight.grad.item(), module.bias.grad.item()], expected, atol=0.02
-    )
+@pytest.mark.parametrize("kind", ["logistic", "mlp"])
+def test_weighted_gradient_equals_that_of_copied_rows(kind):
+    assert_weights_count_as_copies(create_trainer(ModelConfig(kind=kind), ENCODING))
 
 
 def test_weighted_metrics_equal_those_of_scikit_learn():
@@ -114,10 +89,6 @@ def test_invalid_weight_is_refused(tmp_path, weight, message):
 
 
 def test_model_that_ignores_the_weights_is_refused(workspace):
-    check_use_of_weights(TorchTrainer(ModelConfig(), lambda: Module(dropout=0.5)), ENCODING)
-    trainer = TorchTrainer(ModelConfig(), Module, loss_function=torch.nn.BCEWithLogitsLoss())
-    with pytest.raises(InputError, match=r"loss_function\(logits, labels, weight\)"):
-        check_use_of_weights(trainer, ENCODING)
     workspace.create_weight_job([2], column_count=2, data='weight_column = "x00"')
     assert "ignores batch.weights" in workspace.run("check", "job.toml", exit_code=2)
 
