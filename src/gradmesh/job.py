@@ -115,10 +115,6 @@ def _list_mode_rules(job: Job, given_keys: Collection[str]) -> dict[str, bool]:
     if not job.training.is_continuous:
         return {}
     return {
-        'model.kind = "external" cannot be continuous, because the loop has its own schedule and '
-        "saves its own model; use model.factory, or set training.rounds and remove training.mode": (
-            job.model.kind == "external"
-        ),
         "a continuous job has no last round; remove training.rounds, and end the job with "
         "`gradmesh finish`": "rounds" in given_keys,
         "a continuous job ends only with `gradmesh finish`; remove training.early_stopping": (
@@ -217,7 +213,15 @@ def _list_contradictions(job: Job, document: dict[str, Any]) -> dict[str, bool]:
     if job.model.kind == "external":
         message = 'tracking.overlap is not available with model.kind = "external"; remove it'
         rules[message] = job.tracking.overlap
-        training_keys = ("rounds", "local_steps", "scheduler_rounds", "seed")
+        training_keys = {
+            "mode",
+            "rounds",
+            "decay_rounds",
+            "max_repair_ratio",
+            "local_steps",
+            "scheduler_rounds",
+            "seed",
+        }
         data_keys = set(DataConfig.__struct_fields__) - {
             "holdout",
             "rescan_seconds",

@@ -2,6 +2,7 @@
 
 from gradmesh.protocol import GradientTask
 from gradmesh.pytorch.loop_learner import BodyResult, LoopLearner
+from gradmesh.training.config import TrainingConfig
 from gradmesh.training.pytorch.flat_module import FlatModule, collect_parameters
 from gradmesh.training.pytorch.gradients import find_row_tables
 from gradmesh.training.pytorch.replica import Replica
@@ -17,7 +18,9 @@ class SingleLoop:
             FlatModule(module, find_row_tables(module)), self.optimizers, schedulers, 10_000
         )
         flags = {"has_loop_state": False, "is_first_start": False, "has_initial_values": True}
-        self.learner = LoopLearner(self.replica, 1.0, 1, **flags, rank=rank)
+        self.learner = LoopLearner(
+            self.replica, 1.0, TrainingConfig(local_steps=1), **flags, rank=rank
+        )
         self.run_body, self.reads_round = run_body, reads_round
         self.get_parameters, self.save_state = self.learner.get_parameters, self.learner.save_state
 

@@ -111,9 +111,10 @@ def test_an_own_loop_accepts_only_the_keys_of_the_core(workspace):
     tables = '[model]\nkind = "external"\n' + create_site(workspace, 1)
     gradmesh.provision_job(workspace.write_file("job.toml", tables), "kits")
     assert [key for key in gradmesh.get_settings("kits") if not key.startswith("network.")] == [
-        "training.max_repair_ratio"
+        "training.decay_rounds",
+        "training.max_repair_ratio",
     ]
     with pytest.raises(gradmesh.InputError, match="your PyTorch loop"):
         gradmesh.change_settings("kits", {RATE: 0.5})
     with pytest.raises(gradmesh.InputError, match="your PyTorch loop"):
-        gradmesh.finish_job("kits")
+        gradmesh.change_settings("kits", {"rounds": 5000})

@@ -144,6 +144,16 @@ def test_a_finished_deployment_is_extended_through_one_workers_kit(workspace):
     }
 
 
+def test_the_rounds_after_a_finish_are_unknown_while_no_worker_answers(workspace):
+    provision_weight_job(workspace, 1, 1000)
+    workspace.run("finish", "kits", exit_code=1)
+    assert gradmesh.get_settings("kits")["training.rounds"] == "unknown"
+    for old_value in ("unknown", 1000):
+        changes = change_settings(workspace.path / "kits", {"rounds": 1000})
+        assert changes == {"training.rounds": (old_value, 1000)}
+        assert len(read_amendments(workspace.path / "kits")) == 2
+
+
 def test_workers_that_have_missed_a_restore_give_no_export(workspace):
     gradmesh.provision_job(create_continuous_job(workspace, 3, create_site(workspace, 3)), "kits")
     workers = [start_worker(workspace, index) for index in range(3)]
@@ -221,7 +231,6 @@ def test_bad_arguments_of_set_change_nothing(workspace):
     [
         ("rounds = 5", "remove training.rounds"),
         ("early_stopping = true", "remove training.early_stopping"),
-        ('[model]\nkind = "external"', "model.factory"),
     ],
 )
 def test_contradictions_of_the_continuous_mode_are_refused(workspace, text, message):

@@ -52,8 +52,8 @@ def run_export_command(
     )
     if not (progress.is_finished or progress.is_averaged) and progress.position < progress.round:
         print(
-            f"the job is repeating rounds: this model is at position {progress.position} of the "
-            "schedule, so an earlier export can have a lower loss"
+            "a repair, a restore or early stopping has gone back in the schedule: this model is at "
+            f"position {progress.position}, so an earlier export can have a lower loss"
         )
     for index, weight in progress.clipped_workers.items():
         output.print_limit(index, weight)

@@ -1,6 +1,8 @@
 """Writes a job's model as a model file, from a worker's disk or over the network."""
 
+import json
 import logging
+import re
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -16,8 +18,19 @@ from gradmesh.client.states import (
 )
 from gradmesh.data.batch import Batch
 from gradmesh.errors import GradmeshError, InputError
+from gradmesh.layout import ParameterLayout, TensorSpec
 from gradmesh.paths import path_exists
-from gradmesh.protocol import Store, StoredState, decode_job_state, replay_log
+from gradmesh.protocol import (
+    Checkpoint,
+    LearnerState,
+    Membership,
+    Store,
+    StoredState,
+    decode_job_state,
+    is_job_over,
+    read_checkpoint,
+    replay_log,
+)
 from gradmesh.provisioning.factory_path import allow_factory_import
 from gradmesh.provisioning.kit import (
     CERTIFICATE_FILE_NAME,
@@ -25,10 +38,13 @@ from gradmesh.provisioning.kit import (
     read_manifest,
     read_membership,
 )
+from gradmesh.provisioning.manifest import Manifest
 from gradmesh.storage.segments import CorruptLogError
+from gradmesh.training.model_file import save_tensors
 from gradmesh.training.moving_average import AveragingLearner, get_average
+from gradmesh.training.onnx_file import is_onnx_path
 from gradmesh.worker.job_worker import create_checked_trainer, create_worker_learner
-from gradmesh.worker.model_output import save_trained_model
+from gradmesh.worker.model_output import encode_metadata, save_trained_model
 from gradmesh.worker.publication import (
     TrainedModel,
     describe_model,
@@ -72,7 +88,7 @@ def export_model(path: Path, output_path: Path, worker_index: int | None = None)
             "--worker, a kit or the --state-directory of `gradmesh worker`"
         )
 
-    def read_model(store: Store, state: StoredState) -> TrainedModel | None:
+    def export_state(store: Store, state: StoredState) -> TrainedModel | None:
         plan = state.committed.plan
         # Only a checkpoint is certain to have the job's initial model.
         digests = {checkpoint.digest for checkpoint in state.head.plan.list_certified_checkpoints()}
@@ -85,21 +101,42 @@ def export_model(path: Path, output_path: Path, worker_index: int | None = None)
         )
         if membership.has_later_restore(state.committed.ledger.membership_version):
             _logger.warning("a restore is pending, and will discard training that this model has")
-        if (model := read_final_model(store, state)) is not None:
-            return describe_model(model, state.committed, membership)
-        learner = create_worker_learner(
-            manifest, create_checked_trainer(manifest), _NoRows(), 0, has_shard=False
-        )
-        replay_log(store, state, learner, state.committed.entry.index)
-        trained = describe_model(learner.get_parameters(), state.committed, membership)
-        if isinstance(learner, AveragingLearner) and plan.needs_gradients:
-            return replace(trained, model=learner.average, is_averaged=True)
+        if manifest.job.model.kind == "external":
+            # A replay of the later entries would need the program's optimizer.
+            if (checkpoint := _read_newest_checkpoint(store, state)) is None:
+                return None
+            is_finished = is_job_over(state.committed.ledger, membership)
+            return _export_checkpoint(checkpoint, output_path, manifest, membership, is_finished)
+        trained = _compute_model(store, state, manifest, membership)
+        save_trained_model(output_path, manifest, trained)
         return trained
 
-    if (trained := read_state_directory(path, read_model, _raise_corruption_error)) is None:
+    if (trained := read_state_directory(path, export_state, _raise_corruption_error)) is None:
         raise GradmeshError(f"{path} has no trained model; retry once the worker is training")
-    save_trained_model(output_path, manifest, trained)
     return trained
+
+
+def _compute_model(
+    store: Store, state: StoredState, manifest: Manifest, membership: Membership
+) -> TrainedModel:
+    if (model := read_final_model(store, state)) is not None:
+        return describe_model(model, state.committed, membership)
+    learner = create_worker_learner(
+        manifest, create_checked_trainer(manifest), _NoRows(), 0, has_shard=False
+    )
+    replay_log(store, state, learner, state.committed.entry.index)
+    trained = describe_model(learner.get_parameters(), state.committed, membership)
+    if isinstance(learner, AveragingLearner) and state.committed.plan.needs_gradients:
+        return replace(trained, model=learner.average, is_averaged=True)
+    return trained
+
+
+def _read_newest_checkpoint(store: Store, state: StoredState) -> Checkpoint | None:
+    digests = store.list_checkpoints()
+    for item in reversed(state.committed.ledger.snapshots):
+        if item.certified and item.certified.digest in digests and not item.is_discarded:
+            return read_checkpoint(store, item.certified) if item.model.position else None
+    return None
 
 
 def _export_deployment(
@@ -115,16 +152,47 @@ def _export_deployment(
             "the workers that answer have no quorum, or are recovering, so others may have a "
             "newer model; `gradmesh status` shows their state"
         )
+    is_finished = not view.remaining_rounds
+    return _export_checkpoint(checkpoint, output_path, manifest, cluster.membership, is_finished)
+
+
+def _export_checkpoint(
+    checkpoint: Checkpoint,
+    output_path: Path,
+    manifest: Manifest,
+    membership: Membership,
+    is_job_finished: bool,
+) -> TrainedModel:
     state, learner_state = decode_job_state(checkpoint.job_state), checkpoint.learner_state
     is_averaged = manifest.job.training.is_continuous and not state.ledger.has_result
     model = get_average(learner_state) if is_averaged else learner_state.parameters
     trained = replace(
-        describe_model(model, state, cluster.membership),
-        is_finished=state.ledger.has_result and not view.remaining_rounds,
+        describe_model(model, state, membership),
+        is_finished=state.ledger.has_result and is_job_finished,
         is_averaged=is_averaged,
     )
-    save_trained_model(output_path, manifest, trained)
+    if manifest.job.model.kind != "external":
+        save_trained_model(output_path, manifest, trained)
+    elif is_onnx_path(output_path):
+        raise InputError(
+            f"{output_path}: ONNX needs the module's code, which only your program has; export a "
+            ".safetensors file, load it into the module, and call torch.onnx.export"
+        )
+    else:
+        tensors = _read_module_layout(learner_state).split_vector(model)
+        save_tensors(output_path, tensors, encode_metadata(manifest, trained))
     return trained
+
+
+def _read_module_layout(state: LearnerState) -> ParameterLayout:
+    """Decode the line of JSON that starts the state of a `Replica`, without importing PyTorch."""
+    line = re.match(rb"{.*\n", state.optimizer_parts[0])
+    if not (tensors := line and json.loads(line[0]).get("tensors")):
+        raise GradmeshError(
+            "an earlier release wrote the job's newest checkpoint, which lacks the names of the "
+            "module's tensors; run your program, and save the model there"
+        )
+    return ParameterLayout(TensorSpec(name, tuple(shape)) for name, shape in tensors)
 
 
 def _select_state_directory(run: RunDirectory, worker_index: int | None) -> Path:

@@ -21,8 +21,9 @@ from gradmesh.errors import InputError
 from gradmesh.job import Job, check_consistency
 from gradmesh.protocol import ROUNDS_KEY, Overrides
 
-# No learner reads these, so they suit any model.
-_CORE_KEYS = [
+# These suit any model, and a program's own loop.
+_LOOP_KEYS = [
+    "training.decay_rounds",
     "training.max_repair_ratio",
     "network.liveness_timeout_seconds",
     "network.start_timeout_seconds",
@@ -32,30 +33,40 @@ _CORE_KEYS = [
 _KEYS = [
     "training.learning_rate",
     ROUNDS_KEY,
-    "training.decay_rounds",
     "training.batch_size",
     "training.local_steps",
     "data.window",
     "data.label_delay",
-    *_CORE_KEYS,
+    *_LOOP_KEYS,
 ]
 # A worker holds the rows of a round in memory, so a mistyped size would end every worker.
 _MAX_ROUND_ROW_COUNT = 2**24
 
 
 class _Progress(NamedTuple):
-    """`job` has all signed changes. `position` is 0 if no worker answers."""
+    """`job` has all signed changes. `position` is 0 if no worker answers.
+
+    Attributes:
+        knows_rounds: False after a "finish" whose log entry, which sets the rounds, was not read.
+    """
 
     job: Job
     position: int
     is_finished: bool
+    knows_rounds: bool
+
+    def get_value(self, key: str) -> Any:
+        table, name = key.split(".")
+        if key != ROUNDS_KEY:
+            return getattr(getattr(self.job, table), name)
+        return self.job.training.last_round if self.knows_rounds else "unknown"
 
 
 def get_settings(path: Path) -> dict[str, Any]:
     """Return the value of each key that `change_settings` accepts for this job."""
     cluster = update_membership(open_cluster(path))
-    job = _read_progress(cluster).job
-    return {key: _get_value(job, key) for key in _KEYS if not _explain_refusal(cluster, key)}
+    progress = _read_progress(cluster)
+    return {key: progress.get_value(key) for key in _KEYS if not _explain_refusal(cluster, key)}
 
 
 def change_settings(path: Path, values: Mapping[str, object]) -> dict[str, tuple[Any, Any]]:
@@ -64,16 +75,15 @@ def change_settings(path: Path, values: Mapping[str, object]) -> dict[str, tuple
     A key is that of the job file, such as "training.learning_rate", with or without its table.
     """
     with open_authority(path) as (cluster, authority):
-        job, position, is_finished = _read_progress(cluster)
-        overrides = _validate_values(path, cluster, job, values)
-        changed_job = job.apply_overrides(overrides)
-        changes = {key: (_get_value(job, key), _get_value(changed_job, key)) for key in overrides}
-        overrides = {key: overrides[key] for key, (old, new) in changes.items() if old != new}
-        if ROUNDS_KEY in overrides and changed_job.training.rounds <= position:
-            remedy = "" if is_finished else ", or end it soon with `gradmesh finish`"
+        progress = _read_progress(cluster)
+        overrides = _validate_values(path, cluster, progress.job, values)
+        changes = {key: (progress.get_value(key), value) for key, value in overrides.items()}
+        overrides = {key: new for key, (old, new) in changes.items() if old != new}
+        if ROUNDS_KEY in overrides and int(overrides[ROUNDS_KEY]) <= progress.position:
+            remedy = "" if progress.is_finished else ", or end it soon with `gradmesh finish`"
             raise InputError(
-                f"{ROUNDS_KEY} = {changed_job.training.rounds}, but the job has already taken "
-                f"{position} steps of its schedule; name a larger number{remedy}"
+                f"{ROUNDS_KEY} = {overrides[ROUNDS_KEY]}, but the job has already taken "
+                f"{progress.position} steps of its schedule; name a larger number{remedy}"
             )
         if overrides:
             if ROUNDS_KEY not in overrides:
@@ -89,10 +99,11 @@ def finish_job(path: Path) -> int:
     Repeating a call does not move the end.
     """
     with open_authority(path) as (cluster, authority):
-        job, position, is_finished = _read_progress(cluster)
+        job, position, is_finished, _ = _read_progress(cluster)
         if is_finished:
             return 0
-        if reason := _explain_refusal(cluster, ROUNDS_KEY):
+        if ROUNDS_KEY in cluster.kit.manifest.fixed_keys:
+            reason = _explain_refusal(cluster, ROUNDS_KEY)
             raise InputError(f"cannot finish the job early: {reason}")
         store_amendments(
             cluster, sign_amendment(cluster.kit, authority, "finish").signed_amendments
@@ -113,13 +124,13 @@ def _read_progress(cluster: Cluster) -> _Progress:
         ledger = state.committed.ledger
         overrides, version = ledger.overrides, ledger.membership_version
         position, is_finished = ledger.model.max_position, ledger.plan.is_final
+    knows_rounds = True
     for amendment in cluster.membership.amendments[version:]:
         overrides = overrides | amendment.overrides
-        if amendment.action == "finish" and position:
-            training = cluster.kit.manifest.job.apply_overrides(overrides).training
-            overrides[ROUNDS_KEY] = min(training.rounds, position + training.decay_rounds)
+        knows_rounds |= ROUNDS_KEY in amendment.overrides
+        knows_rounds &= amendment.action != "finish"
     job = cluster.kit.manifest.job.apply_overrides(overrides)
-    return _Progress(job, position, is_finished and job.training.rounds <= position)
+    return _Progress(job, position, is_finished and job.training.rounds <= position, knows_rounds)
 
 
 def _validate_values(
@@ -163,10 +174,11 @@ def _resolve_key(cluster: Cluster, name: str) -> str:
 def _explain_refusal(cluster: Cluster, key: str) -> str:
     """Return why a change of `key` would have no effect in this job, or ""."""
     manifest = cluster.kit.manifest
-    if manifest.job.model.kind == "external" and key not in _CORE_KEYS:
+    is_loop_key = key in _LOOP_KEYS or (key == ROUNDS_KEY and manifest.job.training.is_continuous)
+    if manifest.job.model.kind == "external" and not is_loop_key:
         return (
             "your PyTorch loop has its own optimizer, schedule and batches; change them in the "
-            "program, and start a new job from the saved model"
+            "program"
         )
     if key.startswith("data.") and manifest.job.data.time_column is None:
         return "the job has no data.time_column; start a new job with one"
@@ -178,8 +190,3 @@ def _explain_refusal(cluster: Cluster, key: str) -> str:
             "with this one's export as model.initial"
         )
     return ""
-
-
-def _get_value(job: Job, key: str) -> Any:
-    table, name = key.split(".")
-    return job.training.last_round if key == ROUNDS_KEY else getattr(getattr(job, table), name)

@@ -21,6 +21,7 @@ from gradmesh.provisioning.kit import Kit
 from gradmesh.pytorch.fingerprint import record_layout
 from gradmesh.pytorch.loop_driver import LoopDriver
 from gradmesh.pytorch.loop_learner import LoopCall, LoopLearner
+from gradmesh.training.moving_average import AveragingLearner
 from gradmesh.worker.components import WorkerComponents
 from gradmesh.worker.driver import WorkerDriver
 from gradmesh.worker.lifecycle import get_worker_index
@@ -130,7 +131,10 @@ class BackgroundWorker:
     def _run_worker(self, kit: Kit, state_directory: Path, parameter_count: int) -> None:
         def open_learner(*_: object) -> nullcontext[Learner]:
             record_layout(state_directory, kit.manifest.model_layout)
-            return nullcontext(_LearnerProxy(self._run_call))
+            learner, config = _LearnerProxy(self._run_call), kit.manifest.job.training
+            return nullcontext(
+                AveragingLearner(learner, config) if config.is_continuous else learner
+            )
 
         try:
             result = run_learner(

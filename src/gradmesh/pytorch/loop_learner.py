@@ -24,7 +24,8 @@ from gradmesh.migration.pytorch_state import (
     has_incomplete_edits,
     is_converted_state,
 )
-from gradmesh.protocol import Gradient, GradientTask, LearnerState, Step
+from gradmesh.protocol import Gradient, GradientTask, LearnerState, Step, override_table
+from gradmesh.training.config import TrainingConfig
 from gradmesh.training.pytorch.replica import Replica
 from gradmesh.training.pytorch.schedule import (
     MAX_EDIT_COUNT,
@@ -91,7 +92,7 @@ class LoopLearner:
         self,
         replica: Replica,
         weight: float,
-        local_steps: int,
+        config: TrainingConfig,
         *,
         has_loop_state: bool,
         is_first_start: bool,
@@ -99,7 +100,7 @@ class LoopLearner:
         rank: int | None,
     ) -> None:
         self._replica, self._schedule = replica, replica.schedule
-        self._weight, self._local_steps = weight, local_steps
+        self._weight, self._config, self._local_steps = weight, config, config.min_local_steps
         self._has_loop_state, self._is_first_start = has_loop_state, is_first_start
         self._has_initial_values, self._rank = has_initial_values, rank
         self._error: Exception | None = None
@@ -141,6 +142,7 @@ class LoopLearner:
         result, edits, _ = self._outcome
         if task.has_zero_labels and result.zero_label_loss:
             return self._replica.compute_extra_gradient(result.zero_label_loss, self._weight)
+        self._update_rate_factor(task)
         return self._replica.create_gradient(
             edits,
             result.loss,
@@ -157,6 +159,7 @@ class LoopLearner:
         self._retain_edits(self._schedule.edits, step.position)
         is_checked = self._is_consecutive and self._step_index is not None
         settings = self._schedule.get_settings(step.position)
+        self._update_rate_factor(step)
         has_report = self._replica.apply_step(step, (self._rank or 0) % _OFFSET_COUNT)
         if has_report and is_checked and not self._has_loop_state:
             self._compare_edits(settings, self._schedule.edits.get(step.position, {}))
@@ -182,6 +185,12 @@ class LoopLearner:
                     f"{key} starts as {initial.get(key)} here and as {expected.get(key)} in the "
                     "job; use the same optimizer and scheduler arguments on every worker"
                 )
+
+    def _update_rate_factor(self, call: GradientTask | Step) -> None:
+        """After `gradmesh finish`, the loop's rates decay linearly, on top of its own schedule."""
+        config = override_table(self._config, "training", call.overrides)
+        factor = min(1.0, (config.rounds - call.position) / config.decay_rounds)
+        self._replica.rate_factor = factor if config.rounds < self._config.rounds else 1.0
 
     def _compare_edits(self, settings: Settings, job_edits: Settings) -> None:
         """Raise InputError if only the loop or only the job has changed an item in this round.

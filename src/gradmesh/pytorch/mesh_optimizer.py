@@ -107,7 +107,7 @@ class MeshOptimizer:
         learner = LoopLearner(
             self._replica,
             worker_kit.manifest.compute_objective_weight(row_count),
-            job.training.min_local_steps,
+            job.training,
             has_loop_state=loop_state is not None,
             is_first_start=not path_exists(state_path / LAYOUT_FILE_NAME),
             has_initial_values=has_initial_values,
@@ -297,7 +297,7 @@ class MeshOptimizer:
         try:
             body = self._bodies.send(previous) if previous else next(self._bodies)
         except StopIteration as stop:
-            self._round = self._training.rounds // self._training.scheduler_rounds
+            self._round = stop.value.position // self._training.scheduler_rounds
             self._is_finished = True
             self._report_result(stop.value)
             return

@@ -16,7 +16,7 @@ from gradmesh.training.trainer import Trainer
 
 EXTERNAL_MODEL_MESSAGE = (
     'model.kind = "external" leaves the model and the data to your own program; run `gradmesh '
-    "provision`, then that program with each kit, and save the model there"
+    "provision`, and then that program with each kit"
 )
 
 

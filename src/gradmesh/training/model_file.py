@@ -78,7 +78,11 @@ def save_model(
         _ENCODING_KEY: msgspec.json.encode(encoding).decode(),
     }
     header[_CHECKSUM_KEY] = _compute_checksum(header, parameters)
-    tensors = dict(sorted(layout.split_vector(parameters).items()))
+    save_tensors(path, layout.split_vector(parameters), header)
+
+
+def save_tensors(path: Path, tensors: dict[str, FloatVector], header: dict[str, str]) -> None:
+    tensors = dict(sorted(tensors.items()))
     with open_output_file(path) as stream:
         stream.write(_encode_header(tensors, header))
         stream.writelines(view_bytes(tensor.ravel()) for tensor in tensors.values())

@@ -17,6 +17,17 @@ MODEL_FILE_NAME = "model.safetensors"
 def save_trained_model(
     path: Path, manifest: Manifest, trained: TrainedModel, trainer: Trainer | None = None
 ) -> None:
+    save = save_onnx_model if is_onnx_path(path) else partial(save_model, trainer=trainer)
+    save(
+        path,
+        trained.model,
+        manifest.job.model,
+        manifest.encoding,
+        encode_metadata(manifest, trained),
+    )
+
+
+def encode_metadata(manifest: Manifest, trained: TrainedModel) -> dict[str, str]:
     """The metadata values other than `job_id` and `audit` are JSON."""
     fields = {
         "round": trained.round,
@@ -32,6 +43,4 @@ def save_trained_model(
     if trained.has_unverified_weights:
         fields["has_unverified_weights"] = True
     metadata = {key: msgspec.json.encode(value).decode() for key, value in fields.items()}
-    metadata |= {"job_id": manifest.job_id, "audit": trained.audit}
-    save = save_onnx_model if is_onnx_path(path) else partial(save_model, trainer=trainer)
-    save(path, trained.model, manifest.job.model, manifest.encoding, metadata)
+    return metadata | {"job_id": manifest.job_id, "audit": trained.audit}

@@ -117,12 +117,13 @@ class ModuleLearner:
         )
         replica.finish_body()
         edits = compute_difference(settings, replica.program.current)
+        replica.rate_factor = self._compute_rate_factor(task)
         gradient = replica.create_gradient(edits, loss + penalty, end_index, self._weight)
         # The sum is as large as the model, and would otherwise be kept until the step.
         replica.gradient_sum.clear_sum()
         if isinstance(replica, BuiltInReplica):
             return replace(gradient, rate=replica.optimizer.get_rate(task.position, task.overrides))
-        return replace(gradient, rate=gradient.rate * self._compute_rate_factor(task))
+        return gradient
 
     def apply_step(self, step: Step) -> None:
         if self._replica.needs_body(step):

@@ -7,7 +7,7 @@ body changes either travels in a `Report`, or is a write that every worker makes
 `encode_content` for these keys, with values as `serialization` packs them:
 
     format_version, step_count, stepped_indexes, tolerances, has_written, has_ever_written,
-    may_edit_after_step                                                          (`Replica`)
+    may_edit_after_step, tensors (names and shapes, for `gradmesh export`)       (`Replica`)
     position, scheduler_types, initial_settings, settings, edits, last_edit      (`Schedule`)
     optimizer_types, states, extras, attributes, medians                         (`OptimizerState`)
     integer_buffers                                                              (`SharedBuffers`)
@@ -193,7 +193,7 @@ class Replica:
         )
         projections = self._checks.project_samples(self._samples)
         hyperparameters = extract_numbers(astuple(report), projections)
-        rate = sum(map(abs, report.rates)) if report.rates else 1.0
+        rate = self.rate_factor * (sum(map(abs, report.rates)) if report.rates else 1.0)
         return Gradient(
             values,
             loss,
@@ -318,6 +318,7 @@ class Replica:
         content: dict[str, Any] = {
             "format_version": FORMAT_VERSION,
             "step_count": self.step_count,
+            "tensors": [(spec.name, spec.shape) for spec in self.flat_module.layout.tensors],
             "stepped_indexes": list(self._used),
             "tolerances": self._checks.tolerances.tolist(),
             "has_written": self._has_written,
