@@ -47,6 +47,8 @@ class Ledger(Struct, kw_only=True, dict=True):
         overlap_count: Those at which a few members have left, since a step had all of them.
         is_strict: Whether a worker needs its missed steps too, and not only their share.
         contributors: Those of the entry, if it is a step.
+        required: The workers for which the next round waits up to the start timeout.
+        timed_out: Those that have missed such a round. No step waits for them again.
         has_result: Whether the model is final, certified or not.
         has_unverified_weights: Whether the log starts after steps whose contributors are unknown.
         overrides: Those of the amendments, and the rounds after a "finish". No restore undoes them.
@@ -77,6 +79,7 @@ class Ledger(Struct, kw_only=True, dict=True):
     overlap_count: int = 0
     contributors: bytes = b""
     required: bytes = b""
+    timed_out: bytes = b""
     weight_factors: dict[int, float] = {}
     is_strict: bool = True
     needs_validation: bool = False

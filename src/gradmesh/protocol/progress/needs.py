@@ -20,10 +20,12 @@ from gradmesh.protocol.wire.settings import ProtocolSettings
 class ScheduleNeeds:
     """A worker's *need* is a sum of the schedule's factors. Its deficits need one to decay, too."""
 
-    def __init__(self, ledger: Ledger, workers: Table, settings: ProtocolSettings) -> None:
+    def __init__(
+        self, ledger: Ledger, workers: Table, is_present: Flags, settings: ProtocolSettings
+    ) -> None:
         self._model, self._is_strict = ledger.model, ledger.is_strict
         self._workers, self._settings = workers, settings
-        self._repayment = RepaymentPlanner(ledger, workers, settings)
+        self._repayment = RepaymentPlanner(ledger, workers, is_present, settings)
 
     def find_position(self, is_claimant: Flags, tolerance: float, max_step_count: int) -> int:
         """Return the last position from which the schedule brings all within `tolerance`.

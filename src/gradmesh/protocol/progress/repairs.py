@@ -8,9 +8,9 @@ from collections.abc import Iterator, Sequence
 from itertools import zip_longest
 
 import numpy as np
+from msgspec.structs import replace
 
 from gradmesh.protocol.progress.accounts import (
-    RECENT_DISCOUNT,
     TARGET_TOLERANCE,
     WEIGHT_TOLERANCE,
     ModelProgress,
@@ -69,7 +69,7 @@ class RepairPlanner:
         self._is_small_job = is_small_job(workers)
         self._needs_restores = self._is_small_job and ledger.is_strict
         self._is_last_round = self._model.position == settings.rounds
-        self._needs = ScheduleNeeds(ledger, workers, settings)
+        self._needs = ScheduleNeeds(ledger, workers, is_present, settings)
         ratio, minor_ratio = _MAX_REPAIR_RATIO, _MINOR_REPAIR_RATIO
         if settings.max_repair_ratio is not None:
             ratio = minor_ratio = settings.max_repair_ratio
@@ -102,13 +102,13 @@ class RepairPlanner:
         is_short = round_count <= count_last_part_rounds(self._settings)
         return (snapshot, round_count) if is_short or self._is_small_job else (None, 0)
 
-    def find_required_workers(self) -> Flags:
-        """Select those that one missed step would name, with no round left for its repair."""
-        ledger, settings = self._ledger, self._settings
-        ratio = RECENT_DISCOUNT / WEIGHT_TOLERANCE
-        is_final = self._model.position >= find_decay_position(0, ratio, settings)
-        is_required: Flags = self._workers["missed_count"] < ledger.repair_rounds
-        return is_required & self.is_claimant & (is_final and self._max_rounds <= 0)
+    def exceeds_absence_limit(self, restore_points: Sequence[Snapshot]) -> bool:
+        """Return whether a full repair would add more rounds than the longest absence allows."""
+        limit = int(self._workers["missed_count"].max()) - self._ledger.repair_rounds
+        if self._needs_restores or self._count_full_rounds(self._model) <= limit:
+            return False
+        snapshot = next(self.select_restore_points(restore_points, self._is_candidate), None)
+        return not snapshot or self._count_full_rounds(snapshot.model) > limit
 
     def count_extension_rounds(self, is_claimant: Flags) -> int:
         """For `recent_deficit`, extend only at the end and in parts, so that the rate stays low.
@@ -133,6 +133,13 @@ class RepairPlanner:
             if has_missed.any() and self._is_restore_needed(saved, has_missed):
                 yield snapshot
 
+    def _count_full_rounds(self, start: ModelProgress) -> int:
+        """Return the rounds of a return to `start`, and of the extension that it then needs."""
+        ledger = replace(self._ledger, model=start)
+        needs = ScheduleNeeds(ledger, self._workers, self._is_present, self._settings)
+        position = needs.find_position(self._is_candidate, TARGET_TOLERANCE, self._settings.rounds)
+        return self._model.step_count - start.step_count + max(0, start.position - position)
+
     def _select_repair(
         self, restore_points: Sequence[Snapshot], is_claimant: Flags
     ) -> tuple[Snapshot | None, int]:
@@ -141,6 +148,9 @@ class RepairPlanner:
             round_count = model.step_count - snapshot.model.step_count
             has_trained = model.accounts["last_round"] != snapshot.model.accounts["last_round"]
             if round_count > self._max_rounds:
+                continue
+            limit = max(self._max_rounds, self._count_full_rounds(model))
+            if not self._needs_restores and self._count_full_rounds(snapshot.model) > limit:
                 continue
             if not (has_trained & ~self._is_present).any():
                 return snapshot, round_count

@@ -13,12 +13,8 @@ from gradmesh.protocol.progress.accounts import (
     sum_weights,
 )
 from gradmesh.protocol.progress.ledger import Ledger
-from gradmesh.protocol.progress.schedule import (
-    compute_factor,
-    is_last_part,
-    sum_remaining_factors,
-)
-from gradmesh.protocol.progress.tables import Table
+from gradmesh.protocol.progress.schedule import compute_factor, sum_remaining_factors
+from gradmesh.protocol.progress.tables import Flags, Table
 from gradmesh.protocol.wire.settings import MAX_WEIGHT_FACTOR, ProtocolSettings
 
 # A surplus is a multiple of this, so that a repayment ends and few workers repay at a time.
@@ -33,20 +29,19 @@ _REPAYMENT_MARGIN = 2
 class RepaymentPlanner:
     """A worker's *surplus* is its weight factor minus 1.
 
-    One above 1 must shift a step less than an outage does, and in the last part all together
-    no more than that or the largest one.
-    They end early enough for a model that converges quickly to return to the objective's optimum.
+    One above 1 must shift a step less than an outage does. Surpluses end early enough for a model
+    that converges quickly to return to the objective's optimum.
 
     Attributes:
         unused_factor_sum: The sum of the schedule's factors after that.
     """
 
-    def __init__(self, ledger: Ledger, workers: Table, settings: ProtocolSettings) -> None:
+    def __init__(
+        self, ledger: Ledger, workers: Table, is_present: Flags, settings: ProtocolSettings
+    ) -> None:
         model = ledger.model
         self._model, self._settings, self._is_member = model, settings, workers["is_member"]
-        self._is_present = (
-            self._is_member & workers["is_expected"] & (model.accounts["absent_count"] == 0)
-        )
+        self._is_present = self._is_member & workers["is_expected"] & is_present
         weight = sum_weights(workers, self._is_present) or 1.0
         # The share that a schedule's factor of 1 gives.
         self._unit = model.peak_rate / weight
@@ -74,10 +69,6 @@ class RepaymentPlanner:
         counts = np.ceil(_REPAYMENT_MARGIN * (debts - excused) / max(remaining, factor)).clip(1)
         surpluses = _SURPLUS_UNIT * np.minimum(counts, debts // factor)
         surpluses = np.minimum(surpluses, self._max_surpluses)
-        if is_last_part(settings, position):
-            shifts = (surpluses * self._fractions)[self._is_present].tolist()
-            limit = max([OUTAGE_FRACTION, *shifts])
-            surpluses *= limit / max(limit, math.fsum(shifts))
         indexes = np.flatnonzero(surpluses)
         return dict(zip(indexes.tolist(), (1 + surpluses[indexes]).tolist(), strict=True))
 
@@ -85,6 +76,9 @@ class RepaymentPlanner:
         """Return the sum of the schedule's factors in which each debt falls to `tolerance`."""
         model = self._model
         total = model.share / self._unit + sum_remaining_factors(self._settings, model.position)
-        # A surplus also enlarges the weight by which the sum is divided.
-        factors: NDArray[np.float64] = 1 / self._max_surpluses + self._fractions
-        return (self._debts - tolerance * total) * factors
+        excesses = self._debts - tolerance * total
+        # The surpluses also enlarge the weight by which the sum is divided.
+        shifts = self._max_surpluses * self._fractions
+        shift = math.fsum(shifts[self._is_present & (excesses > 0)].tolist())
+        factors: NDArray[np.float64] = (1 + shifts.clip(shift)) / self._max_surpluses
+        return excesses * factors

@@ -23,7 +23,7 @@ from gradmesh.protocol.progress.schedule import compute_factor, is_last_part
 from gradmesh.protocol.progress.tables import Flags, copy_table
 from gradmesh.protocol.wire.actions import Log
 from gradmesh.protocol.wire.entries import Header, RoundSum
-from gradmesh.protocol.wire.masks import encode_mask, pack_mask, unpack_mask
+from gradmesh.protocol.wire.masks import decode_mask, encode_mask, pack_mask, unpack_mask
 from gradmesh.protocol.wire.settings import Overrides, ProtocolSettings
 from gradmesh.protocol.wire.vectors import STRIPE_BYTES
 
@@ -44,16 +44,19 @@ class Transition(NamedTuple):
 def advance_ledger(
     ledger: Ledger, header: Header, settings: ProtocolSettings, membership: Membership
 ) -> Transition:
-    builder = _TransitionBuilder(ledger, header, settings)
-    for amendment in membership.amendments[ledger.membership_version : header.membership_version]:
-        builder.apply_amendment(amendment, membership)
+    builder = _TransitionBuilder(ledger, header, settings, membership)
     if header.round_sum and not ledger.has_result:
         builder.apply_sum(header.round_sum)
+        if required_mask := builder.find_required_workers(header.round_sum):
+            builder = _TransitionBuilder(ledger, header, settings, membership)
+            builder.discard_sum(header.round_sum, required_mask)
     return builder.create_transition()
 
 
 class _TransitionBuilder:
-    def __init__(self, parent: Ledger, header: Header, settings: ProtocolSettings) -> None:
+    def __init__(
+        self, parent: Ledger, header: Header, settings: ProtocolSettings, membership: Membership
+    ) -> None:
         self._parent, self._index, self._initial_settings = parent, header.index, settings
         self._settings = settings.apply_overrides(parent.overrides)
         self._ledger = replace(parent, contributors=b"")
@@ -67,8 +70,10 @@ class _TransitionBuilder:
         self._ledger.stripe_count += max(1, round(byte_count / STRIPE_BYTES))
         self._has_new_snapshots = bool(header.certified)
         retention.certify_snapshots(self._snapshots, header.certified)
+        for version in range(parent.membership_version, header.membership_version):
+            self._apply_amendment(membership.amendments[version], membership)
 
-    def apply_amendment(self, amendment: Amendment, membership: Membership) -> None:
+    def _apply_amendment(self, amendment: Amendment, membership: Membership) -> None:
         ledger, row_count = self._ledger, max(len(self._workers), amendment.member.index + 1)
         ledger.membership_version, self._has_new_snapshots = amendment.version, True
         self._workers = copy_table(self._workers.tobytes(), WORKER_TYPE, row_count)
@@ -126,8 +131,10 @@ class _TransitionBuilder:
         self._ledger.overrides = overrides
         self._settings = self._initial_settings.apply_overrides(overrides)
 
-    def apply_sum(self, round_sum: RoundSum) -> None:
+    def _record_sum(self, round_sum: RoundSum) -> Participation:
         ledger, settings = self._ledger, self._settings
+        timed_out_mask = decode_mask(ledger.required) & ~decode_mask(round_sum.contributors)
+        ledger.timed_out = encode_mask(decode_mask(ledger.timed_out) | timed_out_mask)
         ledger.required = b""
         if not (round_sum.is_conserved or ledger.failed_index):
             ledger.failed_index = self._index
@@ -137,6 +144,10 @@ class _TransitionBuilder:
         self._has_slow_worker = min(round_sum.step_counts.values(), default=2) < 2
         if round_sum.has_expired_rows:
             ledger.restore_indexes = ()
+        return parts
+
+    def apply_sum(self, round_sum: RoundSum) -> None:
+        ledger, settings, parts = self._ledger, self._settings, self._record_sum(round_sum)
         needs_review = self._needs_review(round_sum)
         if needs_review and self._repair_absences(parts.is_contributing):
             ledger.expected_repair_rounds = 0
@@ -157,11 +168,22 @@ class _TransitionBuilder:
                 ledger.expected_repair_rounds = self._count_repair_rounds(
                     self._workers["is_member"]
                 )
-                if ledger.repair_rounds and not (
-                    settings.has_row_owners or ledger.has_steady_churn
-                ):
-                    planner = self._create_planner(parts.is_contributing)
-                    ledger.required = encode_mask(pack_mask(planner.find_required_workers()))
+
+    def find_required_workers(self, round_sum: RoundSum) -> int:
+        """Return the mask of the absent workers, if `apply_sum` has left too few repair rounds."""
+        ledger, workers = self._ledger, self._workers
+        if ledger.has_steady_churn or self._settings.is_continuous:
+            return 0
+        mask = pack_mask(workers["is_member"] & workers["is_expected"])
+        mask &= ~decode_mask(ledger.timed_out)
+        if not (absent_mask := mask & ~decode_mask(round_sum.contributors)):
+            return 0
+        planner = self._create_planner(unpack_mask(encode_mask(mask), len(workers)))
+        return absent_mask * planner.exceeds_absence_limit(self._list_restore_points())
+
+    def discard_sum(self, round_sum: RoundSum, required_mask: int) -> None:
+        self._record_sum(round_sum)
+        self._ledger.required = encode_mask(required_mask)
 
     def create_transition(self) -> Transition:
         ledger, settings, workers = self._ledger, self._settings, self._workers
@@ -183,7 +205,8 @@ class _TransitionBuilder:
         ledger.is_strict = is_strict_job(ledger, settings)
         has_debts = np.count_nonzero(ledger.model.accounts["debt"]) and not settings.is_continuous
         if has_debts or ledger.weight_factors:
-            planner = RepaymentPlanner(ledger, workers, settings)
+            is_present = ledger.model.accounts["absent_count"] == 0
+            planner = RepaymentPlanner(ledger, workers, is_present, settings)
             ledger.weight_factors = planner.plan_factors()
         ledger.worker_bytes = workers.tobytes()
         self._plan_checkpoints()
