@@ -27,18 +27,22 @@ class ScheduleNeeds:
         self._workers, self._settings = workers, settings
         self._repayment = RepaymentPlanner(ledger, workers, is_present, settings)
 
-    def find_position(self, is_claimant: Flags, tolerance: float, max_step_count: int) -> int:
+    def find_position(
+        self, is_claimant: Flags, tolerance: float, max_step_count: int, *, is_minimal: bool = False
+    ) -> int:
         """Return the last position from which the schedule brings all within `tolerance`.
 
-        `max_step_count` limits the steps for `recent_deficit`.
+        `max_step_count` limits the steps for `recent_deficit`. With `is_minimal`, a strict job
+        needs only as much as names no claimant.
         """
         settings, accounts = self._settings, self._model.accounts
         # A deficit only decays, so only a strict job pays for a margin.
-        max_deficit = tolerance if self._is_strict else WEIGHT_TOLERANCE
+        is_strict = self._is_strict and not is_minimal
+        max_deficit = tolerance if is_strict else WEIGHT_TOLERANCE
         deficits = np.array([accounts["deficit"], accounts["recent_deficit"]])
         deficits = deficits.max(axis=1, initial=0, where=is_claimant)
         ratio, recent_ratio = (deficits / max_deficit * (deficits > WEIGHT_TOLERANCE)).tolist()
-        need = self._compute_needs(tolerance).max(initial=0, where=is_claimant)
+        need = self._compute_needs(tolerance, is_strict).max(initial=0, where=is_claimant)
         return min(
             find_position(settings, need) if need > 0 else settings.rounds,
             find_decay_position(ratio, 0, settings),
@@ -47,7 +51,7 @@ class ScheduleNeeds:
 
     def find_outliers(self, is_present: Flags, round_count: int) -> Flags:
         """Select the neediest workers, up to 2% of the weight, that `round_count` cannot repair."""
-        needs = self._compute_needs(WEIGHT_TOLERANCE) * is_present
+        needs = self._compute_needs(WEIGHT_TOLERANCE, False) * is_present
         limit = sum_remaining_factors(self._settings, max(0, self._model.position - round_count))
         if needs.max() > limit:
             order = np.argsort(-needs, kind="stable")
@@ -62,14 +66,14 @@ class ScheduleNeeds:
         model, workers = self._model, self._workers
         available = sum_remaining_factors(self._settings, model.position)
         available = max(available, self._repayment.unused_factor_sum)
-        if (self._compute_needs(OUTAGE_FRACTION)[is_claimant] > available).any():
+        if (self._compute_needs(OUTAGE_FRACTION, False)[is_claimant] > available).any():
             return True
         weight = sum_weights(workers, is_claimant & (model.accounts["deficit"] > WEIGHT_TOLERANCE))
         return weight > OUTAGE_FRACTION * sum_weights(workers, workers["is_member"])
 
-    def _compute_needs(self, tolerance: float) -> NDArray[np.float64]:
+    def _compute_needs(self, tolerance: float, is_strict: bool) -> NDArray[np.float64]:
         """Return the larger of that for the debt and that for the worker's own steps."""
-        model, excused = self._model, (not self._is_strict) * MAX_MISSED_FRACTION
+        model, excused = self._model, (not is_strict) * MAX_MISSED_FRACTION
         unscheduled = sum_remaining_factors(self._settings, model.max_position)
         excess = (model.accounts["missed_rate"] - model.extension_rate) / model.peak_rate
         excess -= (tolerance + excused) * (model.scheduled_factor + unscheduled)

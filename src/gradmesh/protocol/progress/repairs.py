@@ -78,6 +78,7 @@ class RepairPlanner:
             # Until the end, the absence of a worker that may still return is reserved for it.
             is_counted = workers["is_member"] if self._is_last_round else self._is_present
             limit = min(limit, int(workers["missed_count"].max(initial=0, where=is_counted)))
+        self._absence_limit = int(workers["missed_count"].max()) - ledger.repair_rounds
         self._max_rounds = limit - ledger.repair_rounds
         self._max_minor_rounds = max(0, int(minor_ratio * settings.rounds) - ledger.repair_rounds)
         if ledger.has_churn:
@@ -104,7 +105,7 @@ class RepairPlanner:
 
     def exceeds_absence_limit(self, restore_points: Sequence[Snapshot]) -> bool:
         """Return whether a full repair would add more rounds than the longest absence allows."""
-        limit = int(self._workers["missed_count"].max()) - self._ledger.repair_rounds
+        limit = self._absence_limit
         if self._needs_restores or self._count_full_rounds(self._model) <= limit:
             return False
         snapshot = next(self.select_restore_points(restore_points, self._is_candidate), None)
@@ -137,7 +138,9 @@ class RepairPlanner:
         """Return the rounds of a return to `start`, and of the extension that it then needs."""
         ledger = replace(self._ledger, model=start)
         needs = ScheduleNeeds(ledger, self._workers, self._is_present, self._settings)
-        position = needs.find_position(self._is_candidate, TARGET_TOLERANCE, self._settings.rounds)
+        position = needs.find_position(
+            self._is_candidate, TARGET_TOLERANCE, self._settings.rounds, is_minimal=True
+        )
         return self._model.step_count - start.step_count + max(0, start.position - position)
 
     def _select_repair(
@@ -189,4 +192,7 @@ class RepairPlanner:
         extension_count = model.position - position
         # Only an extension also serves later absences, from the same limited rounds.
         is_extension_preferred = not self._is_small_job and (ledger.has_churn or ledger.is_strict)
-        return extension_count >= step_count * (2 if is_extension_preferred else 0.5)
+        ratio = 2 if is_extension_preferred else 0.5
+        return extension_count >= step_count * ratio or self._count_full_rounds(
+            saved
+        ) <= self._absence_limit < self._count_full_rounds(model)
