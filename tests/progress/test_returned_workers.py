@@ -1,8 +1,11 @@
 """A result names no worker that was back for the last step."""
 
+from collections import Counter
+
 import numpy as np
 import pytest
 
+from gradmesh.protocol.wire.masks import list_indexes
 from tests.progress.logs import JobLog
 from tests.progress.test_ledger import create_churn
 
@@ -37,3 +40,46 @@ def test_a_worker_that_keeps_failing_until_the_last_steps_has_its_weight():
     while log.plan.position < 290:
         log.append_round([4] * (log.plan.round % 20 >= 10))
     assert not log.finish_job().missing_workers
+
+
+def run_with_kills(log, kills):
+    """Return the steps that have waited. `kills` has positions, workers and lengths of absences."""
+    kills, remaining_counts, wait_count = sorted(kills), Counter(), 0
+    while (plan := log.plan).needs_gradients:
+        while kills and kills[0][0] <= plan.position:
+            _, index, remaining_counts[index] = kills.pop(0)
+        required = set(list_indexes(plan.required_mask))
+        wait_count += plan.position < log.settings.rounds and bool(required & {*remaining_counts})
+        remaining_counts = Counter({i: n for i, n in remaining_counts.items() if i not in required})
+        log.append_round(remaining_counts, compute_seconds=0.01)
+        remaining_counts -= Counter(remaining_counts.keys())
+    return wait_count
+
+
+@pytest.mark.parametrize("max_length", [15, 30, 60])
+@pytest.mark.parametrize("seed", range(8))
+def test_thirty_kills_name_nobody_within_the_limit_on_repairs(max_length, seed):
+    generator, log = np.random.default_rng(seed), JobLog(6, 300, has_row_owners=True)
+    kills = generator.integers((1, 0, 1), (300, 5, max_length), (30, 3)).tolist()
+    run_with_kills(log, kills)
+    assert not log.summarize_weights().missing_workers
+    assert log.ledger.extension_rounds <= log.ledger.workers["missed_count"].max()
+
+
+@pytest.mark.parametrize("has_row_owners", [False, True])
+@pytest.mark.parametrize("start", [20, 120, 170, 190])
+def test_no_step_waits_for_a_single_absence(start, has_row_owners):
+    log = JobLog(24, 200, has_row_owners=has_row_owners)
+    assert not run_with_kills(log, [(start, index, 25) for index in range(4)])
+    assert not log.summarize_weights().missing_workers
+
+
+def test_the_steps_wait_only_once_for_a_worker_that_does_not_return():
+    log, wait_count = JobLog(24, 100), 0
+    log.append_rounds(40)
+    log.append_rounds(20, [1])
+    log.append_rounds(60)
+    while log.plan.position < 100:
+        wait_count += bool(log.plan.required_mask)
+        log.append_round([2])
+    assert wait_count == 1 and log.finish_job([2]).missing_workers == (2,)
