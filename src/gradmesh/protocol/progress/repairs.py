@@ -108,7 +108,7 @@ class RepairPlanner:
         limit = self._absence_limit
         if self._needs_restores or self._count_full_rounds(self._model) <= limit:
             return False
-        snapshot = next(self.select_restore_points(restore_points, self._is_candidate), None)
+        snapshot = next(self.select_restore_points(restore_points, self.is_claimant), None)
         return not snapshot or self._count_full_rounds(snapshot.model) > limit
 
     def count_extension_rounds(self, is_claimant: Flags) -> int:
@@ -139,7 +139,7 @@ class RepairPlanner:
         ledger = replace(self._ledger, model=start)
         needs = ScheduleNeeds(ledger, self._workers, self._is_present, self._settings)
         position = needs.find_position(
-            self._is_candidate, TARGET_TOLERANCE, self._settings.rounds, is_minimal=True
+            self.is_claimant, TARGET_TOLERANCE, self._settings.rounds, is_minimal=True
         )
         return self._model.step_count - start.step_count + max(0, start.position - position)
 

@@ -174,12 +174,13 @@ class _TransitionBuilder:
         ledger, workers = self._ledger, self._workers
         if ledger.has_steady_churn or self._settings.is_continuous:
             return 0
-        mask = pack_mask(workers["is_member"] & workers["is_expected"])
-        mask &= ~decode_mask(ledger.timed_out)
-        if not (absent_mask := mask & ~decode_mask(round_sum.contributors)):
+        is_absent = workers["is_member"] & ~unpack_mask(round_sum.contributors, len(workers))
+        is_awaited = ~unpack_mask(ledger.timed_out, len(workers))
+        if not (is_absent & is_awaited).any():
             return 0
-        planner = self._create_planner(unpack_mask(encode_mask(mask), len(workers)))
-        return absent_mask * planner.exceeds_absence_limit(self._list_restore_points())
+        planner = self._create_planner(is_awaited)
+        mask = pack_mask(is_absent & planner.is_claimant)
+        return mask if mask and planner.exceeds_absence_limit(self._list_restore_points()) else 0
 
     def discard_sum(self, round_sum: RoundSum, required_mask: int) -> None:
         self._record_sum(round_sum)
