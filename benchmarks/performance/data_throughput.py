@@ -19,10 +19,11 @@ import pyarrow.csv as arrow_csv
 import pyarrow.parquet as pq
 
 from gradmesh.data.config import DataConfig
+from gradmesh.data.merged_statistics import merge_statistics
 from gradmesh.data.reader import iterate_batches
 from gradmesh.data.sampler import ShardSampler
 from gradmesh.data.shards import list_files
-from gradmesh.data.statistics import compute_statistics, merge_statistics
+from gradmesh.data.statistics import compute_statistics
 from gradmesh.data.synthetic import generate_dataset
 
 CONFIG = DataConfig(shards="*")

@@ -76,7 +76,7 @@ def encode_file(
 ) -> Iterator[dict[str, NDArray[Any]]]:
     """Yield the rows of `data_path` in order, as batches of inputs for the model's ONNX graph."""
     encoding = model_file.load_model(model_path, trusted_factory).encoding
-    for batch in reader.iterate_batches(data_path, encoding, with_labels=False):
+    for batch, _ in reader.iterate_batches_with_copies(data_path, encoding):
         yield {"numeric": batch.numeric, "categorical": batch.categorical}
 
 

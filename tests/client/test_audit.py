@@ -38,7 +38,7 @@ def audit_statuses(monkeypatch, statuses, sample_size=5):
         get_addresses=dict,
         query_members=lambda: SimpleNamespace(answers=answers[:sample_size]),
     )
-    cluster.count_liars = partial(Cluster.count_liars, cluster)
+    cluster.count_false_answers = partial(Cluster.count_false_answers, cluster)
     monkeypatch.setattr(audit, "open_cluster", lambda _: cluster)
     monkeypatch.setattr(audit, "update_membership", lambda _: cluster)
     monkeypatch.setattr(audit, "query_all_workers", lambda *_: SimpleNamespace(answers=answers))

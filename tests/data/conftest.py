@@ -5,7 +5,8 @@ import pytest
 
 from gradmesh.data import segments
 from gradmesh.data.config import DataConfig
-from gradmesh.data.statistics import compute_statistics, merge_statistics
+from gradmesh.data.merged_statistics import merge_statistics
+from gradmesh.data.statistics import compute_statistics
 
 
 @pytest.fixture

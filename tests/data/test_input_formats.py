@@ -8,8 +8,9 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from gradmesh.data.reader import iterate_batches, read_all
+from gradmesh.data.reader import iterate_batches, iterate_batches_with_copies
 from gradmesh.errors import InputError
+from tests.data.rows import read_all
 
 CLEAN = """amount,shop,time,label
 1.5,north,2024-01-31T13:45:00Z,0
@@ -156,22 +157,22 @@ def test_nested_column_must_be_ignored(write_file, fit_encoding):
 def test_unlabelled_batches_keep_a_row_of_empty_fields(write_file, fit_encoding):
     encoding = fit_encoding(write_file("clean.csv", CLEAN))
     path = write_file("new.csv", "time,shop,amount\n,east,1\n,,\n,west,2\n")
-    batches = iterate_batches(path, encoding, with_labels=False)
-    assert sum(len(batch.numeric) for batch in batches) == 3
+    batches = iterate_batches_with_copies(path, encoding)
+    assert sum(len(batch.numeric) for batch, _ in batches) == 3
 
 
 def test_unlabelled_batches_keep_a_row_of_empty_fields_between_files(write_file, fit_encoding):
     encoding = fit_encoding(write_file("clean.csv", CLEAN))
     for name in "ab":
         path = write_file(f"parts/{name}.csv", "time,shop,amount\n,east,1\n,,\n\n")
-    batches = iterate_batches(path.parent, encoding, with_labels=False)
-    assert sum(len(batch.numeric) for batch in batches) == 3
+    batches = iterate_batches_with_copies(path.parent, encoding)
+    assert sum(len(batch.numeric) for batch, _ in batches) == 3
 
 
 def test_prediction_needs_every_feature_but_no_label(write_file, fit_encoding):
     encoding = fit_encoding(write_file("clean.csv", CLEAN))
     path = write_file("new.csv", "id,time,shop,amount\n7,,east,1\n")
-    (batch,) = iterate_batches(path, encoding, with_labels=False)
+    ((batch, _),) = iterate_batches_with_copies(path, encoding)
     assert (batch.numeric.shape, batch.labels.shape) == ((1, 6), (0,))
     with pytest.raises(InputError, match="no column named 'label'"):
         read_all(path, encoding)

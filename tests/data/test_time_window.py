@@ -14,10 +14,11 @@ from gradmesh.data import files, segments, time_window
 from gradmesh.data.config import DataConfig
 from gradmesh.data.encoding import FeatureEncoding, NumericFeature
 from gradmesh.data.growing_shard import GrowingShard
+from gradmesh.data.merged_statistics import merge_statistics
 from gradmesh.data.row_identity import RowIdentity
 from gradmesh.data.row_roles import RowRoles
 from gradmesh.data.sampler import ShardSampler
-from gradmesh.data.statistics import compute_statistics, merge_statistics
+from gradmesh.data.statistics import compute_statistics
 from gradmesh.data.validation import ShardSplit
 from gradmesh.data.validation_record import ValidationStore
 from gradmesh.errors import InputError

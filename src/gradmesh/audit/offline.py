@@ -1,8 +1,12 @@
 """The outcome of an audit."""
 
-from msgspec import Struct
+from typing import Self
 
-from gradmesh.protocol import Finding, Verdict
+from msgspec import Struct
+from msgspec.structs import replace
+
+from gradmesh.audit.weights import list_underweighted_workers
+from gradmesh.protocol import Finding, Verdict, WeightSummary
 
 
 class AuditReport(Struct, frozen=True):
@@ -40,3 +44,14 @@ class AuditReport(Struct, frozen=True):
     removed_workers: dict[int, int] = {}
     failed_checks: dict[int, list[int]] = {}
     has_unverified_weights: bool = False
+
+    def add_weights(self, summary: WeightSummary) -> Self:
+        return replace(
+            self,
+            applied_weights=summary.applied_weights,
+            underweighted_workers=list_underweighted_workers(summary.applied_weights),
+            clipped_workers=tuple(summary.clipped_workers),
+            added_workers=dict(summary.added_workers),
+            removed_workers=dict(summary.removed_workers),
+            has_unverified_weights=summary.has_unverified_weights,
+        )

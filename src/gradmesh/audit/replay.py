@@ -11,7 +11,6 @@ from collections.abc import Iterable, Mapping
 import numpy as np
 
 from gradmesh.audit.offline import AuditReport
-from gradmesh.audit.weights import list_underweighted_workers
 from gradmesh.protocol import (
     ClipState,
     Finding,
@@ -79,13 +78,7 @@ def audit_durable_states(
         findings=tuple(dict.fromkeys((*findings, *stored_findings))),
         altered_sums=altered_sums,
         failed_checks={i: clip_state.list_signers(i) for i in sorted(clip_state.failed_checks)},
-        applied_weights=summary.applied_weights,
-        underweighted_workers=list_underweighted_workers(summary.applied_weights),
-        clipped_workers=tuple(summary.clipped_workers),
-        added_workers=dict(summary.added_workers),
-        removed_workers=dict(summary.removed_workers),
-        has_unverified_weights=summary.has_unverified_weights,
-    )
+    ).add_weights(summary)
 
 
 def _describe_log_faults(states: Mapping[int, StoredState], membership: Membership) -> list[str]:

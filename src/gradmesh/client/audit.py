@@ -10,7 +10,7 @@ from msgspec.structs import asdict, astuple, replace
 
 from gradmesh.audit.offline import AuditReport
 from gradmesh.audit.replay import audit_durable_states
-from gradmesh.audit.weights import get_weight_summary, list_underweighted_workers
+from gradmesh.audit.weights import get_weight_summary
 from gradmesh.client.amendments import list_outdated_workers, update_membership
 from gradmesh.client.cluster import Cluster, create_unreachable_error, open_cluster
 from gradmesh.client.descriptions import describe_outdated_workers, format_indexes
@@ -18,11 +18,10 @@ from gradmesh.client.queries import query_all_workers
 from gradmesh.client.rejected_files import WorkerRejections, collect_rejected_files
 from gradmesh.client.run_directory import RunDirectory
 from gradmesh.client.states import read_durable_states, read_findings
-from gradmesh.client.status import select_corroborated, select_view
+from gradmesh.client.views import select_corroborated, select_view
 from gradmesh.protocol import (
     AuditVerdict,
     Finding,
-    WeightSummary,
     WorkerStatus,
     count_attackers,
 )
@@ -68,7 +67,8 @@ def audit_job(path: Path, wait_seconds: float = DEFAULT_WAIT_SECONDS) -> JobAudi
                 violations = (*report.violations, *violations)
                 report = replace(report, passed=False, verdict="failed", violations=violations)
             rejections = collect_rejected_files(cluster, view, [a.status for a in answers])
-            return _add_rejected_files(add_applied_weights(report, view), rejections)
+            report = report.add_weights(get_weight_summary(view)) if view else report
+            return _add_rejected_files(report, rejections)
         time.sleep(_POLL_SECONDS)
 
 
@@ -97,7 +97,7 @@ def _audit_disks(cluster: Cluster, run: RunDirectory) -> AuditReport | None:
 
 
 def _collect_answers(cluster: Cluster) -> list[Answer]:
-    """Ask a few workers, and all of them if liars alone could have reported a failure."""
+    """Ask a few workers, and all of them if attackers alone could have reported a failure."""
     result = cluster.query_members()
     if not result.answers and cluster.run is None:
         raise create_unreachable_error(result)
@@ -115,14 +115,16 @@ def _add_all_answers(cluster: Cluster, answers: Sequence[Answer], query: Query) 
 
 
 def _list_disagreements(cluster: Cluster, answers: Sequence[Answer]) -> tuple[str, ...]:
-    """Return those that liars alone cannot have reported."""
-    liar_count, violations = count_attackers(len(cluster.membership.members)), []
-    if len(outdated := list_outdated_workers(cluster, answers)) > liar_count:
+    """Return those that attackers alone cannot have reported."""
+    attacker_count, violations = count_attackers(len(cluster.membership.members)), []
+    if len(outdated := list_outdated_workers(cluster, answers)) > attacker_count:
         violations.append(describe_outdated_workers(outdated))
     holders: dict[bytes, list[int]] = {}
     for status in (answer.status for answer in answers if answer.status.final_digest):
         holders.setdefault(status.final_digest, []).append(status.index)
-    groups = sorted(format_indexes(group) for group in holders.values() if len(group) > liar_count)
+    groups = sorted(
+        format_indexes(group) for group in holders.values() if len(group) > attacker_count
+    )
     if len(groups) > 1:
         violations.append(
             f"these groups of workers have different final models: {'; '.join(groups)}"
@@ -131,7 +133,7 @@ def _list_disagreements(cluster: Cluster, answers: Sequence[Answer]) -> tuple[st
 
 
 def _select_audited_view(cluster: Cluster, answers: Sequence[Answer]) -> WorkerStatus | None:
-    """Return the status with the highest-ranking verdict that liars alone cannot have set.
+    """Return the status with the highest-ranking verdict that attackers alone cannot have set.
 
     Every honest worker checks the same terms, so many report a true alarm.
     """
@@ -146,11 +148,11 @@ def _select_audited_view(cluster: Cluster, answers: Sequence[Answer]) -> WorkerS
 
 
 def _collect_findings(cluster: Cluster, answers: Sequence[Answer]) -> tuple[Finding, ...]:
-    """A finding counts from the worker that it names, or from more workers than can be liars."""
+    """A finding counts from its own worker, or from more than the tolerated attackers."""
     findings = {f for a in answers for f in a.status.findings if f.worker == a.status.index}
     counts = Counter(finding for answer in answers for finding in set(answer.status.findings))
-    liar_count = count_attackers(len(cluster.membership.members))
-    findings.update(finding for finding, count in counts.items() if count > liar_count)
+    attacker_count = count_attackers(len(cluster.membership.members))
+    findings.update(finding for finding, count in counts.items() if count > attacker_count)
     return tuple(sorted(findings, key=astuple))
 
 
@@ -194,17 +196,4 @@ def convert_verdict(
         findings=findings,
         mode="online",
         snapshot_index=verdict.snapshot_index,
-    )
-
-
-def add_applied_weights(report: JobAudit, view: WorkerStatus | None) -> JobAudit:
-    summary = get_weight_summary(view) if view else WeightSummary({})
-    return replace(
-        report,
-        applied_weights=summary.applied_weights,
-        underweighted_workers=list_underweighted_workers(summary.applied_weights),
-        clipped_workers=tuple(summary.clipped_workers),
-        added_workers=dict(summary.added_workers),
-        removed_workers=dict(summary.removed_workers),
-        has_unverified_weights=summary.has_unverified_weights,
     )

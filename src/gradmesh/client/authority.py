@@ -119,8 +119,8 @@ def deliver_amendments(path: Path) -> list[int]:
 
 def check_job_is_unfinished(cluster: Cluster) -> None:
     if cluster.run is None:
-        answers = cluster.query_members().answers
-        is_finished = 2 * sum(a.status.state == "finished" for a in answers) > len(answers)
+        statuses = cluster.query_members().statuses
+        is_finished = 2 * sum(status.state == "finished" for status in statuses) > len(statuses)
         subject, remedy = "the job", "provision a new job"
     else:
         state = read_newest_state(cluster.run, cluster.membership.members)

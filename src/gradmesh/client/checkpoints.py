@@ -3,19 +3,16 @@
 from collections.abc import Iterable
 from math import inf
 from pathlib import Path
-from typing import NamedTuple
 
 from msgspec import Struct
 
 from gradmesh.client.cluster import Cluster, create_unreachable_error, open_cluster
-from gradmesh.client.states import is_state_directory, read_durable_state, read_newest_state
-from gradmesh.client.status import select_view
+from gradmesh.client.states import is_state_directory, read_durable_state
+from gradmesh.client.views import read_stored_view, select_view
 from gradmesh.errors import GradmeshError, InputError
 from gradmesh.protocol import (
     CheckpointStatus,
     list_checkpoint_statuses,
-    list_member_statuses,
-    summarize_weights,
 )
 
 
@@ -33,19 +30,12 @@ class RetainedCheckpoint(Struct, frozen=True):
     is_discarded: bool = False
 
 
-class _History(NamedTuple):
-    """`first_rounds` has the first round of each worker whose training is in the model."""
-
-    checkpoints: list[RetainedCheckpoint]
-    first_rounds: dict[int, int]
-
-
 def list_checkpoints(path: Path) -> list[RetainedCheckpoint]:
     """Return those of a run, a state directory or a kit's running job, from the oldest on."""
     if is_state_directory(path):
         state = read_durable_state(path)
         return _describe_checkpoints(list_checkpoint_statuses(state.head.ledger) if state else ())
-    return _read_history(open_cluster(path)).checkpoints
+    return _fetch_checkpoints(open_cluster(path))[0]
 
 
 def find_checkpoint_index(path: Path, round_number: int) -> int:
@@ -65,35 +55,29 @@ def find_checkpoint_without(
 ) -> RetainedCheckpoint | None:
     """Return the model's newest ancestor from before these workers trained, or None if none has."""
     cluster = open_cluster(path)
-    checkpoints, first_rounds = _read_history(cluster)
+    checkpoints, first_rounds = _fetch_checkpoints(cluster)
     selected = cluster.select_workers(indexes, site)
     first_round = min(filter(None, map(first_rounds.get, selected)), default=0)
     ancestors = (item for item in reversed(checkpoints) if not item.is_discarded)
     return next((item for item in ancestors if item.round < first_round), None)
 
 
-def _read_history(cluster: Cluster) -> _History:
+def _fetch_checkpoints(cluster: Cluster) -> tuple[list[RetainedCheckpoint], dict[int, int]]:
+    """Also return the first round of each worker whose training is in the model."""
     result = cluster.query_members()
-    if view := select_view([answer.status for answer in result.answers], cluster):
-        members, removed, statuses = list(view.members), view.removed_workers, view.checkpoints
-        version = view.model_membership_version
-    elif cluster.run is None:
+    if not (result.answers or cluster.run):
         raise GradmeshError(
             f"{create_unreachable_error(result)}\nIf the workers cannot run, list the checkpoints "
             "of a state directory, and pass one's index to `gradmesh restore KITS --index`"
         )
-    elif state := read_newest_state(cluster.run, cluster.membership.members):
-        ledger = state.head.ledger
-        members = list_member_statuses(ledger, cluster.membership)
-        removed = dict(summarize_weights(ledger, cluster.membership).removed_workers)
-        statuses, version = list_checkpoint_statuses(ledger), ledger.membership_version
-    else:
-        return _History([], {})
-    pending = cluster.membership.amendments[version:]
+    if not (view := select_view(result.statuses, cluster) or read_stored_view(cluster)):
+        return [], {}
+    pending = cluster.membership.amendments[view.model_membership_version :]
     last_index = min((a.checkpoint_index for a in pending if a.action == "restore"), default=inf)
     # A status does not have the first round of a former member.
-    first_rounds = dict.fromkeys(removed, 1) | {m.index: m.first_round for m in members}
-    return _History(_describe_checkpoints(statuses, last_index), first_rounds)
+    first_rounds = dict.fromkeys(view.removed_workers, 1)
+    first_rounds |= {member.index: member.first_round for member in view.members}
+    return _describe_checkpoints(view.checkpoints, last_index), first_rounds
 
 
 def _describe_checkpoints(

@@ -62,7 +62,7 @@ class Cluster:
         if site not in (names := list(self.membership.sites)):
             raise InputError(f"--site must name a site of the job; {suggest_name(site, names)}")
 
-    def count_liars(self, answer_count: int) -> int:
+    def count_false_answers(self, answer_count: int) -> int:
         """Return how many of the answers may be false. Most of them count as true."""
         return min(count_attackers(len(self.membership.members)), (answer_count - 1) // 2)
 

@@ -7,7 +7,7 @@ from pathlib import Path
 
 from gradmesh.client.amendments import list_outdated_workers
 from gradmesh.client.cluster import Cluster, create_unreachable_error
-from gradmesh.client.status import select_corroborated
+from gradmesh.client.views import select_corroborated
 from gradmesh.errors import GradmeshError
 from gradmesh.provisioning.kit import AMENDMENTS_FILE_NAME
 from gradmesh.worker.query_handler import Answer, Query

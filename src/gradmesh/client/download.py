@@ -7,7 +7,7 @@ from contextlib import suppress
 
 from gradmesh.client.cluster import Cluster, create_unreachable_error
 from gradmesh.client.queries import fetch_stripe
-from gradmesh.client.status import select_view
+from gradmesh.client.views import select_view
 from gradmesh.errors import GradmeshError
 from gradmesh.protocol import (
     Checkpoint,
@@ -49,7 +49,7 @@ def _wait_for_checkpoint(cluster: Cluster) -> tuple[CheckpointStatus, list[int],
     last_round, progressed_at = None, time.monotonic()
     while True:
         result = cluster.query_members()
-        statuses = [answer.status for answer in result.answers]
+        statuses = result.statuses
         if (view := select_view(statuses, cluster)) is None:
             raise GradmeshError(
                 f"{create_unreachable_error(result)}\nIf the job has ended or is stopped, export "
@@ -77,8 +77,8 @@ def _list_holders(cluster: Cluster, statuses: Sequence[WorkerStatus]) -> dict[by
     for status in statuses:
         for digest in {checkpoint.digest for checkpoint in status.checkpoints}:
             holders[digest].append(status.index)
-    liar_count = cluster.count_liars(len(statuses))
-    return {digest: indexes for digest, indexes in holders.items() if len(indexes) > liar_count}
+    false_count = cluster.count_false_answers(len(statuses))
+    return {digest: indexes for digest, indexes in holders.items() if len(indexes) > false_count}
 
 
 def _download_stripes(cluster: Cluster, checkpoint: CheckpointStatus, index: int) -> memoryview:

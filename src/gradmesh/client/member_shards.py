@@ -7,18 +7,18 @@ from msgspec.structs import replace
 
 from gradmesh.client.cluster import Cluster
 from gradmesh.client.run_directory import RunDirectory
+from gradmesh.data.merged_statistics import CLIP_LIMIT
 from gradmesh.data.reader import encode_file
 from gradmesh.data.shard_fingerprint import (
     compute_shard_fingerprint,
     find_digests,
 )
 from gradmesh.data.shards import find_shared_path, list_data_files
-from gradmesh.data.statistics import CLIP_LIMIT, ShardStatistics, compute_statistics
+from gradmesh.data.statistics import ShardStatistics, compute_statistics
 from gradmesh.errors import InputError
 from gradmesh.paths import (
     path_exists,
 )
-from gradmesh.provisioning.manifest import AmendmentRecord, verify_document
 from gradmesh.provisioning.shard_identity import compute_row_digest
 from gradmesh.provisioning.statistics_file import read_statistics
 
@@ -107,13 +107,9 @@ def find_predecessor(
 ) -> int | None:
     """Return the latest former member that had this shard, unless it has a successor."""
     membership, kit = cluster.membership, cluster.kit
-    records = [
-        verify_document(kit.credentials.authority_pem, signed, AmendmentRecord)
-        for signed in kit.signed_amendments
-    ]
     fingerprints = dict(enumerate(kit.manifest.shard_fingerprints)) | {
         record.amendment.member.index: record.shard_fingerprint
-        for record in records
+        for record in kit.list_records()
         if record.amendment.action == "add"
     }
     succeeded = {amendment.predecessor_index for amendment in membership.amendments}

@@ -5,7 +5,7 @@ import logging
 from collections.abc import Iterable, Sequence
 from datetime import timedelta
 from pathlib import Path
-from typing import Any, Literal
+from typing import Literal
 
 from msgspec.structs import replace
 
@@ -19,7 +19,6 @@ from gradmesh.client.checkpoints import find_checkpoint_index
 from gradmesh.client.cluster import Cluster
 from gradmesh.client.descriptions import describe_lost_defense, describe_workers
 from gradmesh.client.member_shards import (
-    UNKNOWN_SHARD,
     check_objective_weight,
     check_rows_are_new,
     compute_shard_statistics,
@@ -32,7 +31,7 @@ from gradmesh.errors import InputError, prefix_errors
 from gradmesh.paths import (
     path_exists,
 )
-from gradmesh.protocol import MAX_ALLOWANCE, MAX_WORKER_COUNT, AmendmentAction, Member
+from gradmesh.protocol import MAX_ALLOWANCE, MAX_WORKER_COUNT, Member
 from gradmesh.provisioning.kit import (
     CERTIFICATE_FILE_NAME,
     Kit,
@@ -80,7 +79,10 @@ def add_member(
         credentials = issue_certificate(authority, member.index)
         member = replace(member, public_key=get_public_key(credentials))
         predecessor = find_predecessor(cluster, shard, data_path)
-        kit = _amend_kit(cluster, authority, "add", member, shard, predecessor_index=predecessor)
+        check_job_is_unfinished(cluster)
+        kit = sign_amendment(
+            cluster.kit, authority, "add", member, shard, predecessor_index=predecessor
+        )
         with prefix_errors(f"cannot add worker {member.index}"):
             check_connectivity(kit.create_membership())
         directory = get_worker_kit_directory(cluster.kit_directory, member.index)
@@ -96,14 +98,13 @@ def update_member(
 ) -> None:
     """Sign a member's shard again, after it was split or replaced. Its weight does not change."""
     with open_authority(path) as (cluster, authority):
-        if (member := cluster.membership.members.get(index)) is None:
-            raise InputError(f"worker {index} is not a member; `gradmesh status` lists the members")
+        member = _get_member(cluster, index)
         shard = describe_shard(cluster, index, data_path, statistics_path)
         if not shard.row_count:
             raise InputError("pass the --statistics or the --data of a shard that has rows")
         cluster = _update_split_shards(cluster, authority, index, shard, data_path)
         check_rows_are_new(cluster, index, shard)
-        kit = _amend_kit(cluster, authority, "update", member, shard)
+        kit = _sign_update(cluster, authority, member, shard)
         if cluster.run is not None and data_path is not None:
             cluster.run.replace_shard(index, data_path)
         store_amendments(cluster, kit.signed_amendments)
@@ -124,7 +125,7 @@ def _update_split_shards(
         remainder = compute_shard_statistics(cluster, path)
         if not remainder.row_count:
             raise InputError(f"{path} has no rows left; remove worker {other_index} first")
-        kit = _amend_kit(cluster, authority, "update", member, remainder)
+        kit = _sign_update(cluster, authority, member, remainder)
         cluster = dataclasses.replace(cluster, kit=kit, membership=kit.create_membership())
     return cluster
 
@@ -196,27 +197,25 @@ def waive_workers(path: Path, indexes: Iterable[int]) -> None:
         if not (waived := tuple(sorted(set(indexes)))):
             raise InputError("indexes is empty; name the workers that the job waits for")
         member = cluster.select_workers(waived)[waived[0]]
-        kit = _amend_kit(cluster, authority, "waive", member, waived_indexes=waived)
+        check_job_is_unfinished(cluster)
+        kit = sign_amendment(cluster.kit, authority, "waive", member, waived_indexes=waived)
         store_amendments(cluster, kit.signed_amendments)
 
 
 def allow_member(path: Path, index: int, allowance: float) -> None:
     """Multiply the influence limits of a worker by `allowance`, in place of its previous one."""
     with open_authority(path) as (cluster, authority):
-        membership, config = cluster.membership, cluster.kit.manifest.job.influence
-        if index not in membership.members:
-            raise InputError(f"worker {index} is not a member; `gradmesh status` lists the members")
+        member, config = _get_member(cluster, index), cluster.kit.manifest.job.influence
         if not config.enabled:
             raise InputError("influence.enabled is false, so no worker is limited")
-        previous = membership.get_allowance(index, config.allowances)
         if not 1 <= allowance <= MAX_ALLOWANCE:
             raise InputError(
                 f"the allowance {allowance:g} of worker {index} is out of range; name a factor "
                 f"from 1 to {MAX_ALLOWANCE:g}"
             )
-        if allowance != previous:
-            member = membership.members[index]
-            kit = _amend_kit(cluster, authority, "allow", member, allowance=allowance)
+        if allowance != cluster.membership.get_allowance(index, config.allowances):
+            check_job_is_unfinished(cluster)
+            kit = sign_amendment(cluster.kit, authority, "allow", member, allowance=allowance)
             store_amendments(cluster, kit.signed_amendments)
 
 
@@ -233,7 +232,8 @@ def restore_checkpoint(
     with open_authority(path) as (cluster, authority):
         if round_number is not None:
             index = find_checkpoint_index(path, round_number)
-        kit = _amend_kit(cluster, authority, "restore", checkpoint_index=index)
+        check_job_is_unfinished(cluster)
+        kit = sign_amendment(cluster.kit, authority, "restore", checkpoint_index=index)
         store_amendments(cluster, kit.signed_amendments)
 
 
@@ -255,29 +255,26 @@ def renew_certificates(path: Path, lifetime: timedelta = CERTIFICATE_LIFETIME) -
         return [write_certificate(member.index, member.public_key) for member in members]
 
 
-def _amend_kit(
-    cluster: Cluster,
-    authority: Authority,
-    action: AmendmentAction,
-    member: Member | None = None,
-    shard: ShardStatistics = UNKNOWN_SHARD,
-    **fields: Any,
+def _sign_update(
+    cluster: Cluster, authority: Authority, member: Member, shard: ShardStatistics
 ) -> Kit:
     check_job_is_unfinished(cluster)
-    if member and action == "update":
-        _warn_of_unchanged_weight(cluster.kit, member.index, shard.row_count)
-    return sign_amendment(cluster.kit, authority, action, member, shard, **fields)
-
-
-def _warn_of_unchanged_weight(kit: Kit, index: int, row_count: int) -> None:
-    if kit.manifest.job.data.weighting == "rows" and row_count != kit.get_row_count(index):
+    signed_row_count = cluster.kit.get_row_count(member.index)
+    if cluster.kit.manifest.job.data.weighting == "rows" and shard.row_count != signed_row_count:
         _logger.warning(
             "worker %d has %d rows, but keeps the weight of %d; to change its weight, remove it, "
             "and add its shard again",
-            index,
-            row_count,
-            kit.get_row_count(index),
+            member.index,
+            shard.row_count,
+            signed_row_count,
         )
+    return sign_amendment(cluster.kit, authority, "update", member, shard)
+
+
+def _get_member(cluster: Cluster, index: int) -> Member:
+    if index not in cluster.membership.members:
+        raise InputError(f"worker {index} is not a member; `gradmesh status` lists the members")
+    return cluster.membership.members[index]
 
 
 def _create_member(cluster: Cluster, site: str | None, address: str | None) -> Member:
@@ -295,7 +292,7 @@ def _create_member(cluster: Cluster, site: str | None, address: str | None) -> M
         if parse_address(address, "--address") in used:
             raise InputError(
                 f"--address: a member already has {address}; choose another port, or "
-                " revoke that member first"
+                "revoke that member first"
             )
     is_dialable = is_site_dialed and (cluster.run is not None or address is not None)
     return Member(membership.index_count, site, is_dialable, address)

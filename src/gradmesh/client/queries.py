@@ -10,7 +10,7 @@ from typing import TypeVar
 
 import msgspec
 
-from gradmesh.protocol import StripeRequest
+from gradmesh.protocol import StripeRequest, WorkerStatus
 from gradmesh.provisioning.kit import Kit
 from gradmesh.transport.control import query_worker
 from gradmesh.transport.errors import LinkError, LinkTimeoutError
@@ -45,6 +45,10 @@ class QueryResult:
     failures: list[str] = field(default_factory=list)
     timed_out_indexes: list[int] = field(default_factory=list)
     refused_indexes: list[int] = field(default_factory=list)
+
+    @property
+    def statuses(self) -> list[WorkerStatus]:
+        return [answer.status for answer in self.answers]
 
 
 def query_workers(

@@ -1,25 +1,19 @@
 """What a removal needs if the members that remain are no quorum of an earlier membership."""
 
-from typing import NamedTuple
-
-from gradmesh.audit.weights import get_weight_summary
+from gradmesh.audit.weights import get_applied_weights
 from gradmesh.client.cluster import Cluster
 from gradmesh.client.descriptions import describe_workers
 from gradmesh.client.queries import query_all_workers
 from gradmesh.client.run_directory import RunDirectory
 from gradmesh.client.states import read_newest_state
-from gradmesh.client.status import read_weight_summary, select_view
+from gradmesh.client.views import read_stored_view, select_view
 from gradmesh.errors import InputError
 from gradmesh.protocol import Membership, count_attackers, create_mask, is_quorum_of
 from gradmesh.worker.query_handler import Query
 
-
-class _Inspection(NamedTuple):
-    """`waived_indexes` has only the waivers that are still in force."""
-
-    required_indexes: set[int]
-    has_copy: bool
-    waived_indexes: set[int]
+# The former members that the job needs, whether a remaining member has their published rounds,
+# and the waivers that are still in force.
+_Inspection = tuple[set[int], bool, set[int]]
 
 
 def plan_removal(cluster: Cluster, indexes: set[int], *, is_revocation: bool) -> tuple[int, ...]:
@@ -49,16 +43,10 @@ def plan_removal(cluster: Cluster, indexes: set[int], *, is_revocation: bool) ->
 def list_members_with_rows(cluster: Cluster) -> set[int]:
     """A shard can gain or lose its rows, so the signed row counts decide only without a step."""
     membership = cluster.membership
-    view = select_view([answer.status for answer in cluster.query_members().answers], cluster)
-    weights, reported_indexes = {}, set(membership.members)
-    if view:
-        weights = get_weight_summary(view).applied_weights
-        reported_indexes = {member.index for member in view.members}
-    elif cluster.run is not None:
-        weights = read_weight_summary(cluster).applied_weights
+    view = select_view(cluster.query_members().statuses, cluster) or read_stored_view(cluster)
     empty_indexes = set(membership.list_workers_without_rows())
-    if any(weights.values()):
-        empty_indexes = reported_indexes - weights.keys()
+    if view and any((weights := get_applied_weights(view)).values()):
+        empty_indexes = {member.index for member in view.members} - weights.keys()
     return membership.members.keys() - empty_indexes
 
 
@@ -75,24 +63,22 @@ def _inspect_run(cluster: Cluster, run: RunDirectory, indexes: set[int]) -> _Ins
         newest.committed.ledger.membership_version if newest else 0
     )
     required = _find_required_workers(membership, indexes, first_version, may_restart=True)
-    return _Inspection(required, has_copy, set(waived))
+    return required, has_copy, set(waived)
 
 
 def _inspect_deployment(cluster: Cluster, indexes: set[int], *, is_revocation: bool) -> _Inspection:
     """A removed worker that runs gives the members its version. They refuse a revoked one."""
     membership, addresses = cluster.membership, cluster.get_addresses()
     own_addresses = {index: addresses[index] for index in indexes & addresses.keys()}
-    own_answers = query_all_workers(cluster.kit, own_addresses, Query(attachment="none")).answers
+    own_statuses = query_all_workers(cluster.kit, own_addresses, Query(attachment="none")).statuses
     other_addresses = {i: address for i, address in addresses.items() if i not in indexes}
-    statuses = [a.status for a in cluster.query_members(addresses=other_addresses).answers]
+    statuses = cluster.query_members(addresses=other_addresses).statuses
     if (view := select_view(statuses, cluster)) is None:
         # No waiver counts, because only a member's version shows whether it has expired.
-        return _Inspection(
-            _find_required_workers(membership, indexes, membership.version), False, set()
-        )
+        return _find_required_workers(membership, indexes, membership.version), False, set()
     if not is_revocation:
         connected = {member.index for member in view.members if member.state != "unreachable"}
-        indexes = indexes - {a.status.index for a in own_answers} - (connected - addresses.keys())
+        indexes = indexes - {s.index for s in own_statuses} - (connected - addresses.keys())
     required = _find_required_workers(membership, indexes, view.model_membership_version)
     required |= indexes.intersection(view.term.required_workers)
     start_versions = (status.start_membership_version for status in statuses)
@@ -103,13 +89,10 @@ def _inspect_deployment(cluster: Cluster, indexes: set[int], *, is_revocation: b
         )
     )
     waived -= set(view.term.required_workers)
-    if is_revocation:
-        numbers = [answer.status.audit.snapshot_index for answer in own_answers]
-        is_following = view.state == "training" and view.term.wait_reason is None
-        has_copy = is_following and len(numbers) == len(indexes)
-        has_copy = has_copy and view.audit.snapshot_index >= max(numbers) - 1
-        return _Inspection(required, has_copy, waived)
-    return _Inspection(required, False, waived)
+    entry_indexes = [status.audit.snapshot_index for status in own_statuses]
+    is_following = view.state == "training" and view.term.wait_reason is None
+    has_copy = is_revocation and is_following and len(entry_indexes) == len(indexes)
+    return required, has_copy and view.audit.snapshot_index >= max(entry_indexes) - 1, waived
 
 
 def _find_required_workers(

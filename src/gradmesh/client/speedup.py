@@ -8,7 +8,7 @@ from gradmesh.client.cluster import open_cluster
 from gradmesh.client.states import is_state_directory, read_durable_state, read_newest_state
 from gradmesh.errors import GradmeshError, InputError
 from gradmesh.protocol import StoredState, summarize_weights
-from gradmesh.provisioning.kit import read_manifest, read_membership, read_row_counts
+from gradmesh.provisioning.kit import read_manifest, read_membership
 from gradmesh.provisioning.tree_layout import compute_effective_node_count
 
 
@@ -47,9 +47,8 @@ def _measure_weights(manifest_directory: Path, state: StoredState | None) -> App
         raise GradmeshError("no weights are durable yet; retry once the job is training")
     manifest, ledger = read_manifest(manifest_directory), state.head.ledger
     membership = read_membership(manifest_directory, state.hard_state.amendments)
-    row_counts = read_row_counts(manifest_directory, state.hard_state.amendments)
     applied = summarize_weights(ledger, membership).applied_weights
-    weights = {i: w * manifest.compute_objective_weight(row_counts[i]) for i, w in applied.items()}
+    weights = {i: weight * membership.objective_weights[i] for i, weight in applied.items()}
     # A version that early stopping has returned to has only the rounds until then.
     round_count = min(
         ledger.round - ledger.skipped_rounds, ledger.model.step_count + ledger.extension_rounds

@@ -66,10 +66,8 @@ def read_state_directory(
     return None
 
 
-def read_durable_state(
-    directory: Path, handle_corruption: CorruptionHandler | None = None
-) -> StoredState | None:
-    return read_state_directory(directory, lambda _, state: state, handle_corruption)
+def read_durable_state(directory: Path) -> StoredState | None:
+    return read_state_directory(directory, lambda _, state: state)
 
 
 def read_durable_states(run: RunDirectory, kit: Kit) -> tuple[dict[int, StoredState], Membership]:

@@ -5,7 +5,7 @@ in an answer or in the files of its run.
 """
 
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from pathlib import Path
 
 from msgspec import Struct
@@ -16,18 +16,15 @@ from gradmesh.client.process_table import compute_local_timeout
 from gradmesh.client.queries import query_all_workers
 from gradmesh.client.rejected_files import WorkerRejections, collect_rejected_files
 from gradmesh.client.run_directory import RunDirectory
-from gradmesh.client.states import read_newest_state, read_progress
+from gradmesh.client.states import read_progress
+from gradmesh.client.views import read_stored_view, select_view
 from gradmesh.monitoring.quality import SiteQuality, compute_row_ages, summarize_sites
 from gradmesh.protocol import (
-    MemberStatus,
     Overrides,
     TermStatus,
     Verdict,
-    WeightSummary,
     WorkerStateName,
     WorkerStatus,
-    list_member_statuses,
-    summarize_weights,
 )
 from gradmesh.provisioning.tree_layout import compute_quorum_size
 from gradmesh.worker.query_handler import Query
@@ -92,18 +89,21 @@ def get_job_status(path: Path) -> JobStatus:
     result = cluster.query_members()
     if not result.answers and cluster.run is None:
         raise create_unreachable_error(result)
-    statuses = [answer.status for answer in result.answers]
+    statuses = result.statuses
     view = select_view(statuses, cluster)
     workers = _summarize_view(cluster, view)
     _merge_recovering_states(workers, statuses)
     if cluster.run is not None:
         _add_local_processes(workers, cluster, cluster.run, has_view=view is not None)
     else:
-        _add_published_rounds(workers, cluster, statuses)
+        _add_published_rounds(workers, cluster, statuses, view)
     manifest = cluster.kit.manifest
-    members, expected_last_round, overrides = _read_accounts(cluster, view)
+    log_view = view or read_stored_view(cluster)
+    overrides, expected_last_round = log_view.overrides if log_view else {}, None
+    if log_view and log_view.round is not None:
+        expected_last_round = log_view.round + log_view.remaining_rounds
     training = manifest.job.apply_overrides(overrides).training
-    for member in members:
+    for member in log_view.members if log_view and log_view.audit.snapshot_index else ():
         if worker := workers.get(member.index):
             worker.applied_weight, worker.debt = member.applied_weight, member.debt
             worker.effective_weight = member.effective_weight
@@ -139,52 +139,6 @@ def get_repeat_position(view: WorkerStatus) -> int | None:
     return view.clock if view.state == "training" and view.clock < (view.round or 0) else None
 
 
-def select_view(statuses: Sequence[WorkerStatus], cluster: Cluster) -> WorkerStatus | None:
-    """Return a status from the side of a partition that advances, or else from the larger side."""
-    return select_corroborated(statuses, _rank_view, cluster) if statuses else None
-
-
-def select_corroborated(
-    statuses: Sequence[WorkerStatus],
-    rank: Callable[[WorkerStatus], tuple[int, ...]],
-    cluster: Cluster,
-) -> WorkerStatus:
-    """Return the status with the highest `rank` that attackers alone cannot have reported."""
-    return sorted(statuses, key=rank, reverse=True)[cluster.count_liars(len(statuses))]
-
-
-def _rank_view(status: WorkerStatus) -> tuple[int, ...]:
-    live_count = sum(member.state != "unreachable" for member in status.members)
-    # A worker that has just started has not noticed yet that it lacks a quorum.
-    has_quorum = status.term.wait_reason != "quorum" and status.round is not None
-    number = status.audit.snapshot_index if has_quorum else 0
-    return status.membership_version, number, live_count
-
-
-def read_weight_summary(cluster: Cluster) -> WeightSummary:
-    assert cluster.run is not None
-    state = read_newest_state(cluster.run, cluster.membership.members)
-    if state is None or not state.head.plan.round:
-        return WeightSummary({})
-    return summarize_weights(state.head.ledger, cluster.membership)
-
-
-def _read_accounts(
-    cluster: Cluster, view: WorkerStatus | None
-) -> tuple[Sequence[MemberStatus], int | None, Overrides]:
-    """Return the members, unless no round is complete, the expected last round, and the changes."""
-    if view:
-        last_round = None if view.round is None else view.round + view.remaining_rounds
-        return view.members if view.audit.snapshot_index else (), last_round, view.overrides
-    assert cluster.run is not None
-    state = read_newest_state(cluster.run, cluster.membership.members)
-    if state is None or not state.head.plan.round:
-        return (), None, {}
-    members = list_member_statuses(state.head.ledger, cluster.membership)
-    ledger = state.head.ledger
-    return members, ledger.round + ledger.remaining_rounds, ledger.overrides
-
-
 def _summarize_view(cluster: Cluster, view: WorkerStatus | None) -> dict[int, WorkerSummary]:
     workers = {
         index: WorkerSummary(index=index, round=None, state="unreachable", site=member.site)
@@ -204,7 +158,10 @@ def _summarize_view(cluster: Cluster, view: WorkerStatus | None) -> dict[int, Wo
 
 
 def _add_published_rounds(
-    workers: dict[int, WorkerSummary], cluster: Cluster, statuses: Sequence[WorkerStatus]
+    workers: dict[int, WorkerSummary],
+    cluster: Cluster,
+    statuses: Sequence[WorkerStatus],
+    view: WorkerStatus | None,
 ) -> None:
     """A worker that accepts no connection has the round before its last vote in the log."""
     if not workers.keys() <= cluster.membership.members.keys():
@@ -215,7 +172,7 @@ def _add_published_rounds(
     }
     others = {index: address for index, address in addresses.items() if index not in skipped}
     result = query_all_workers(cluster.kit, others, Query(attachment="none"))
-    rounds = {s.index: s.round for s in (*statuses, *(answer.status for answer in result.answers))}
+    rounds = {s.index: s.round for s in (*statuses, *result.statuses)}
     # Otherwise the workers that answered may be cut off, with an outdated log.
     if 2 * len(rounds) > len(addresses):
         for member in (
@@ -225,7 +182,6 @@ def _add_published_rounds(
                 # A vote is for an entry that its worker does not know to be committed yet.
                 published_round = member.round - (member.state != "finished")
                 rounds[member.index] = max(rounds.get(member.index) or 0, published_round)
-    view = select_view(statuses, cluster)
     lacks_quorum = view is not None and view.term.wait_reason == "quorum"
     for index, worker in workers.items():
         if index in addresses or worker.state != "unreachable":

@@ -15,7 +15,7 @@ from gradmesh.client.authority import (
 )
 from gradmesh.client.cluster import Cluster, open_cluster
 from gradmesh.client.states import read_newest_state
-from gradmesh.client.status import select_view
+from gradmesh.client.views import select_view
 from gradmesh.config_file import convert_document, suggest_name
 from gradmesh.errors import InputError
 from gradmesh.job import Job, check_consistency
@@ -116,8 +116,7 @@ def _read_progress(cluster: Cluster) -> _Progress:
     overrides: Overrides = {}
     version = position = 0
     is_finished = False
-    statuses = [answer.status for answer in cluster.query_members().answers]
-    if view := select_view(statuses, cluster):
+    if view := select_view(cluster.query_members().statuses, cluster):
         overrides, version = view.overrides, view.model_membership_version
         position, is_finished = view.clock, view.state == "finished"
     elif cluster.run and (state := read_newest_state(cluster.run, cluster.membership.members)):

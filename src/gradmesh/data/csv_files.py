@@ -25,7 +25,7 @@ from gradmesh.errors import InputError
 from gradmesh.objects import ObjectPath
 from gradmesh.paths import read_range
 
-_CODECS = {".gz": "gzip", ".bz2": "bz2", ".zst": "zstd", ".lz4": "lz4"}
+CODECS = {".gz": "gzip", ".bz2": "bz2", ".zst": "zstd", ".lz4": "lz4"}
 _DELIMITERS = ",;\t|"
 _HEADER_SEARCH_LINE_COUNT = 50
 _BLOCK_BYTES = 1 << 20
@@ -60,7 +60,7 @@ def read_csv(file: DataFile, selection: ColumnSelection) -> Iterator[pa.RecordBa
 
 
 def get_codec(file: DataFile) -> str | None:
-    return _CODECS.get(file.path.suffix.lower())
+    return CODECS.get(file.path.suffix.lower())
 
 
 def open_decompressed(file: DataFile) -> pa.NativeFile:
@@ -313,5 +313,5 @@ def _translate_encoding_errors(file: DataFile) -> Iterator[None]:
 def _build_encoding_error(file: DataFile) -> InputError:
     return InputError(
         f"{file}: the file is neither Parquet nor CSV in UTF-8; save it in one of these formats, "
-        f"and give compressed CSV its suffix: {', '.join(_CODECS)}"
+        f"and give compressed CSV its suffix: {', '.join(CODECS)}"
     )

@@ -1,6 +1,7 @@
 """The job-wide definition of how columns become model inputs."""
 
 import hashlib
+import itertools
 from typing import Final, Literal
 
 import msgspec
@@ -80,10 +81,7 @@ class FeatureEncoding(msgspec.Struct, frozen=True, kw_only=True):
     @property
     def numeric_count(self) -> int:
         """The number of columns of `Batch.numeric`."""
-        phase_count = 2 * len(TIMESTAMP_PERIODS_SECONDS)
-        return sum(1 + feature.has_null_indicator for feature in self.numeric_features) + sum(
-            phase_count + feature.has_null_indicator for feature in self.timestamp_features
-        )
+        return len(self.list_numeric_inputs())
 
     @property
     def categorical_count(self) -> int:
@@ -94,6 +92,22 @@ class FeatureEncoding(msgspec.Struct, frozen=True, kw_only=True):
     def bucket_count(self) -> int:
         """The size of the table that `Batch.categorical` indexes."""
         return sum(feature.bucket_count for feature in self.categorical_features)
+
+    def list_bucket_offsets(self) -> list[int]:
+        """Return the first bucket of each categorical column."""
+        counts = (feature.bucket_count for feature in self.categorical_features)
+        return list(itertools.accumulate(counts, initial=0))[:-1]
+
+    def list_numeric_inputs(self) -> list[tuple[str, int]]:
+        """Return the feature of each column of `Batch.numeric`, and its index in that feature."""
+        phase_count = 2 * len(TIMESTAMP_PERIODS_SECONDS)
+        groups = (self.numeric_features, 1), (self.timestamp_features, phase_count)
+        return [
+            (feature.name, index)
+            for features, input_count in groups
+            for feature in features
+            for index in range(input_count + feature.has_null_indicator)
+        ]
 
     def get_column_names(self) -> list[str]:
         """Return the normalized names of the feature columns."""

@@ -12,7 +12,6 @@ from numpy.typing import NDArray
 from gradmesh.data import keys
 from gradmesh.data.config import DataConfig
 from gradmesh.data.encoding import (
-    TIMESTAMP_PERIODS_SECONDS,
     CategoricalFeature,
     EncodingVersion,
     FeatureEncoding,
@@ -20,7 +19,7 @@ from gradmesh.data.encoding import (
     TimestampFeature,
 )
 from gradmesh.data.statistics import ShardStatistics
-from gradmesh.data.values import BOOLEAN_SPELLINGS
+from gradmesh.data.values import ALL_BOOLEAN_ALIASES
 from gradmesh.errors import InputError
 
 NEW_INPUT = -1
@@ -95,11 +94,11 @@ def inherit_encoding(
 
 def find_input_sources(old: FeatureEncoding, new: FeatureEncoding) -> InputSources:
     """`new` must be a result of `inherit_encoding` for `old`."""
-    old_inputs = {name: index for index, name in enumerate(_list_numeric_inputs(old))}
-    numeric = [old_inputs.get(name, NEW_INPUT) for name in _list_numeric_inputs(new)]
+    old_inputs = {name: index for index, name in enumerate(old.list_numeric_inputs())}
+    numeric = [old_inputs.get(name, NEW_INPUT) for name in new.list_numeric_inputs()]
     old_columns = {feature.name: index for index, feature in enumerate(old.categorical_features)}
     columns = [old_columns.get(feature.name, NEW_INPUT) for feature in new.categorical_features]
-    offsets, buckets = list_bucket_offsets(old), [np.zeros(0, np.int64)]
+    offsets, buckets = old.list_bucket_offsets(), [np.zeros(0, np.int64)]
     for feature, index in zip(new.categorical_features, columns, strict=True):
         if index == NEW_INPUT:
             buckets.append(np.full(feature.bucket_count, NEW_INPUT))
@@ -109,11 +108,6 @@ def find_input_sources(old: FeatureEncoding, new: FeatureEncoding) -> InputSourc
     return InputSources(
         np.array(numeric, np.int64), np.array(columns, np.int64), np.concatenate(buckets), old
     )
-
-
-def list_bucket_offsets(encoding: FeatureEncoding) -> Indices:
-    """Return the first bucket of each categorical column, and then the bucket count."""
-    return np.cumsum([0, *(feature.bucket_count for feature in encoding.categorical_features)])
 
 
 def _extend_inputs(old: DenseFeature, fitted: DenseFeature) -> DenseFeature:
@@ -131,8 +125,7 @@ def _extend_buckets(
     if digests and old.hashed_bucket_count == 1:
         digests.update(fitted.key_digests)
         # Only a column of truth values gives "yes" the bucket of "1".
-        spellings = pa.array([spelling for group in BOOLEAN_SPELLINGS for spelling in group])
-        aliases = keys.compute_digests(keys.hash_keys(spellings))
+        aliases = keys.compute_digests(keys.hash_keys(pa.array(list(ALL_BOOLEAN_ALIASES))))
         was_known = keys.find_buckets(aliases, old.key_digests, version) < len(old.key_digests)
         is_known = keys.find_buckets(aliases, tuple(sorted(digests)), version) < len(digests)
         digests.update(aliases[was_known & ~is_known].tolist())
@@ -150,14 +143,3 @@ def _map_buckets(
     if not new.key_digests:
         return hashed
     return np.append(keys.find_buckets(np.array(new.key_digests), old.key_digests, version), hashed)
-
-
-def _list_numeric_inputs(encoding: FeatureEncoding) -> list[tuple[str, int]]:
-    phase_count = 2 * len(TIMESTAMP_PERIODS_SECONDS)
-    groups = (encoding.numeric_features, 1), (encoding.timestamp_features, phase_count)
-    return [
-        (feature.name, index)
-        for features, input_count in groups
-        for feature in features
-        for index in range(input_count + feature.has_null_indicator)
-    ]

@@ -4,7 +4,6 @@ from collections.abc import Sequence
 
 import msgspec
 import numpy as np
-import pyarrow as pa
 from numpy.typing import NDArray
 
 from gradmesh.data import keys
@@ -12,7 +11,8 @@ from gradmesh.data.encoding import CategoricalFeature, EncodingVersion
 
 # A counter keeps this many keys between chunks, so that the reported ones rarely lose rows.
 _CANDIDATE_COUNT = 4 * keys.SKETCH_SIZE
-_MIN_FREQUENCY = 1 / 1024
+# The manifest lists no bucket below this frequency.
+MIN_FREQUENCY = 1 / 1024
 
 
 class KeyCounts(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -43,8 +43,7 @@ class KeyCounter:
 
     def find_max_row_count(self) -> int:
         """Return the rows of the most frequent key, other than the null."""
-        is_key = self._hashes != keys.hash_keys(pa.array([""]))[0]
-        return int(self._counts[is_key].max(initial=0))
+        return int(self._counts[self._hashes != keys.NULL_HASH].max(initial=0))
 
     def build_counts(self, modulus: int) -> KeyCounts:
         def summarize_by(labels: NDArray[np.uint64]) -> dict[int, int]:
@@ -85,9 +84,9 @@ def estimate_frequencies(
         for bucket, count in list_bucket_counts(feature, counts, version):
             frequencies[bucket] = frequencies.get(bucket, 0.0) + weight * count
     base = max(0.0, 1 - sum(frequencies.values())) / feature.bucket_count
-    buckets = range(feature.bucket_count) if base >= _MIN_FREQUENCY else sorted(frequencies)
+    buckets = range(feature.bucket_count) if base >= MIN_FREQUENCY else sorted(frequencies)
     estimates = {bucket: base + frequencies.get(bucket, 0.0) for bucket in buckets}
-    return {bucket: round(f, 4) for bucket, f in estimates.items() if f >= _MIN_FREQUENCY}
+    return {bucket: round(f, 4) for bucket, f in estimates.items() if f >= MIN_FREQUENCY}
 
 
 def _sum_counts(

@@ -15,7 +15,7 @@ from concurrent.futures import CancelledError
 from contextlib import suppress
 from pathlib import Path
 from threading import Event, Lock, Thread
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 
 import xxhash
 from msgspec.structs import replace
@@ -41,6 +41,7 @@ _MAX_LISTED_NAMES = 5
 
 # Takes the name of an event, its message and its level.
 EventWriter = Callable[[str, str, int], None]
+SourceType = TypeVar("SourceType")
 
 
 def has_trained_file(path: Path, state_directory: Path) -> bool:
@@ -350,5 +351,6 @@ class GrowingShard:
         self._write_event("file_rejected", message, logging.WARNING)
 
 
-def get_latest_sampler(shard: ShardSampler | GrowingShard) -> ShardSampler:
+def get_latest_sampler(shard: SourceType | GrowingShard) -> SourceType | ShardSampler:
+    """The result is another object after each change of files."""
     return shard.get_latest_sampler() if isinstance(shard, GrowingShard) else shard

@@ -19,8 +19,8 @@ def find_owned_buckets(
 ) -> tuple[bytes, ...]:
     """Return each shard's buckets, as indexes of `Batch.categorical` in little-endian int32."""
     owned_buckets: list[list[int]] = [[] for _ in shards]
-    offset = 0
-    for feature in encoding.categorical_features:
+    offsets = encoding.list_bucket_offsets()
+    for feature, offset in zip(encoding.categorical_features, offsets, strict=True):
         weights: defaultdict[int, defaultdict[int, float]] = defaultdict(lambda: defaultdict(float))
         # The rows that no count covers are spread evenly.
         base_weight = 0.0
@@ -38,5 +38,4 @@ def find_owned_buckets(
             owner = max(by_shard, key=by_shard.__getitem__)
             if by_shard[owner] >= MIN_OWNED_FRACTION * (base_weight + sum(by_shard.values())):
                 owned_buckets[owner].append(offset + bucket)
-        offset += feature.bucket_count
     return tuple(np.array(buckets, "<i4").tobytes() for buckets in owned_buckets)

@@ -17,7 +17,7 @@ from numpy.typing import NDArray
 from gradmesh.data.columns import Column
 from gradmesh.data.encoding import CategoricalFeature, EncodingVersion
 from gradmesh.data.key_text import normalize_keys
-from gradmesh.data.values import BOOLEAN_SPELLINGS
+from gradmesh.data.values import ALL_BOOLEAN_ALIASES
 
 SKETCH_SIZE = 256
 NULL_HASH = np.uint64(xxhash.xxh3_64_intdigest(b""))
@@ -107,14 +107,7 @@ def estimate_digest_count(key_count: int) -> float:
     return -math.ldexp(math.expm1(-math.ldexp(key_count, -_DIGEST_BITS)), _DIGEST_BITS)
 
 
-def _compute_digest(key: str) -> int:
-    return xxhash.xxh3_64_intdigest(key.encode()) >> (64 - _DIGEST_BITS)
-
-
-_BOOLEAN_KEYS = {
-    spelling: key
-    for aliases in ({"": "", "0": "0", "1": "1"}, *BOOLEAN_SPELLINGS)
-    for spelling, key in aliases.items()
-}
-_BOOLEAN_DIGESTS = {_compute_digest(s): _compute_digest(key) for s, key in _BOOLEAN_KEYS.items()}
+_BOOLEAN_KEYS = {"": "", "0": "0", "1": "1"} | ALL_BOOLEAN_ALIASES
 _BOOLEAN_HASHES = np.array([xxhash.xxh3_64_intdigest(s.encode()) for s in _BOOLEAN_KEYS], np.uint64)
+_DIGESTS = dict(zip(_BOOLEAN_KEYS, compute_digests(_BOOLEAN_HASHES).tolist(), strict=True))
+_BOOLEAN_DIGESTS = {_DIGESTS[spelling]: _DIGESTS[key] for spelling, key in _BOOLEAN_KEYS.items()}

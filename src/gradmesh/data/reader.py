@@ -8,7 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from gradmesh.data import keys, values
-from gradmesh.data.batch import Batch, concatenate_batches
+from gradmesh.data.batch import Batch
 from gradmesh.data.columns import Column, ColumnSelection
 from gradmesh.data.config import DataConfig, normalize_name
 from gradmesh.data.data_file import DataFile
@@ -21,22 +21,10 @@ from gradmesh.data.read_ahead import read_ahead
 from gradmesh.data.shards import list_data_files
 
 
-def iterate_batches(
-    path: Path, encoding: FeatureEncoding, *, with_labels: bool = True
-) -> Iterator[Batch]:
-    """Yield the rows of the file or directory `path` in order, in non-empty batches.
-
-    Without labels, they are the rows that `predict` scores, which can be blank.
-    """
-    if not with_labels:
-        return (batch for batch, _ in iterate_batches_with_copies(path, encoding, ()))
+def iterate_batches(path: Path, encoding: FeatureEncoding) -> Iterator[Batch]:
+    """Yield the labelled rows of the file or directory `path` in order, in non-empty batches."""
     chunks = _read_path(path, list_columns(encoding))
     return read_ahead(encode_training_chunk(chunk, encoding) for chunk in chunks)
-
-
-def read_all(path: Path, encoding: FeatureEncoding) -> Batch:
-    """Return all rows of `path`, which must fit in memory."""
-    return concatenate_batches([_allocate_batch(encoding, 0), *iterate_batches(path, encoding)])
 
 
 def encode_file(
@@ -67,9 +55,9 @@ def iterate_batches_with_column(
 
 
 def iterate_batches_with_copies(
-    path: Path, encoding: FeatureEncoding, column_names: Sequence[str]
+    path: Path, encoding: FeatureEncoding, column_names: Sequence[str] = ()
 ) -> Iterator[tuple[Batch, list[Column]]]:
-    """Yield each unlabelled batch of `path` with `column_names` as the file stores them."""
+    """Yield the rows that `predict` scores, with `column_names` as the file stores them."""
     feature_names = encoding.get_column_names()
     names = [normalize_name(name) for name in column_names]
     chunks = read_ahead(
@@ -120,23 +108,18 @@ def encode_training_chunk(
 
 
 def _encode_features(chunk: dict[str, Column], encoding: FeatureEncoding) -> Batch:
-    batch = _allocate_batch(encoding, len(next(iter(chunk.values())).values))
-    for index, inputs in enumerate(_encode_numeric_inputs(chunk, encoding)):
-        batch.numeric[:, index] = inputs
-    bucket_offset = 0
-    for index, feature in enumerate(encoding.categorical_features):
-        buckets = keys.encode_keys(chunk[feature.name], feature, encoding.format_version)
-        batch.categorical[:, index] = buckets + bucket_offset
-        bucket_offset += feature.bucket_count
-    return batch
-
-
-def _allocate_batch(encoding: FeatureEncoding, row_count: int) -> Batch:
-    return Batch(
+    row_count, offsets = len(next(iter(chunk.values())).values), encoding.list_bucket_offsets()
+    batch = Batch(
         np.empty((row_count, encoding.numeric_count), np.float32),
         np.empty((row_count, encoding.categorical_count), np.int32),
         np.empty(0, np.float32),
     )
+    for index, inputs in enumerate(_encode_numeric_inputs(chunk, encoding)):
+        batch.numeric[:, index] = inputs
+    for index, feature in enumerate(encoding.categorical_features):
+        buckets = keys.encode_keys(chunk[feature.name], feature, encoding.format_version)
+        batch.categorical[:, index] = buckets + offsets[index]
+    return batch
 
 
 def _encode_numeric_inputs(

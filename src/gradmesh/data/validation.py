@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from gradmesh.data.batch import Batch, BatchSource, concatenate_batches, select_rows, slice_batch
-from gradmesh.data.growing_shard import GrowingShard
+from gradmesh.data.growing_shard import GrowingShard, get_latest_sampler
 from gradmesh.data.row_cache import pack_rows, unpack_rows
 from gradmesh.data.sampler import ShardSampler
 from gradmesh.data.sources import ALL_TIMES, TimeRange
@@ -64,7 +64,7 @@ class ShardSplit:
         # A sampler, the record that preceded it, and its own one.
         self._prepared: tuple[CountedSource, ValidationRecord, ValidationRecord] | None = None
         self._is_reported = False
-        self._source = get_latest_source(self._shard)
+        self._source = get_latest_sampler(self._shard)
         self._times = _get_times(self._source)
         self._use_record(self._create_record(self._source, self._saved_record))
         if isinstance(shard, GrowingShard):
@@ -72,7 +72,7 @@ class ShardSplit:
 
     def read_batch(self, step_index: int) -> Batch:
         batch = read_training_rows(self._shard, step_index)
-        source = get_latest_source(self._shard)
+        source = get_latest_sampler(self._shard)
         if source is not self._source or _get_times(source) != self._times:
             self._source, self._times = source, _get_times(source)
             self._use_record(self._get_next_record(source, self._record))
@@ -141,11 +141,6 @@ class ShardSplit:
                 "rows without an identifier may have changed their roles, because files were "
                 "replaced or the state directory was lost"
             )
-
-
-def get_latest_source(shard: CountedSource) -> CountedSource:
-    """The result is another object after each change of files."""
-    return shard.get_latest_sampler() if isinstance(shard, GrowingShard) else shard
 
 
 def iterate_first_rows(source: CountedSource, max_row_count: int) -> Iterator[Batch]:

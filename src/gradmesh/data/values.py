@@ -25,6 +25,7 @@ BOOLEAN_SPELLINGS = (
     {"yes": "1", "no": "0"},
     {"y": "1", "n": "0"},
 )
+ALL_BOOLEAN_ALIASES = {text: key for aliases in BOOLEAN_SPELLINGS for text, key in aliases.items()}
 _ZONE_PATTERN = r"( ?(z|utc|[+-]\d\d(:?\d\d)?))"
 _TIME_PATTERN = r"[t ]\d\d:\d\d(:\d\d(\.\d{1,9})?)?"
 TIMESTAMP_PATTERN = rf"^\d{{4}}-\d\d-\d\d({_TIME_PATTERN}{_ZONE_PATTERN}?)?$"
@@ -101,8 +102,7 @@ def parse_numbers(column: Column) -> NDArray[np.float64]:
 def parse_labels(column: Column, *, may_be_missing: bool = False) -> NDArray[np.float32]:
     """Return the values of `column` as 0 or 1, and NaN for a missing one."""
     problem = "the label is not 0, 1, true or false; convert the column, or correct data.label"
-    aliases = {text: value for spelling in BOOLEAN_SPELLINGS for text, value in spelling.items()}
-    labels = _convert_to_floats(column, aliases, problem)
+    labels = _convert_to_floats(column, ALL_BOOLEAN_ALIASES, problem)
     is_missing = np.isnan(labels)
     if not may_be_missing:
         remedy = "remove rows without a label, or let data.label_delay cover them"

@@ -21,7 +21,6 @@ from gradmesh.launcher.process_disks import copy_log, corrupt_log, erase_directo
 from gradmesh.launcher.process_worker import (
     FaultyDriver,
     FollowedSchedule,
-    SharedClock,
 )
 from gradmesh.launcher.processes import WorkerProcesses
 from gradmesh.protocol import Member
@@ -45,7 +44,7 @@ from gradmesh.worker.driver import WorkerDriver
 _POLL_SECONDS = 0.005
 # If no worker advances for this many liveness timeouts, the next fault boundary is due.
 _STALL_TIMEOUTS = 4
-_GIVE_UP_TIMEOUTS = 60
+_ABORT_TIMEOUTS = 60
 
 
 def create_fault_injector(
@@ -120,19 +119,19 @@ class ProcessFaultInjector(FaultInjector):
 
     def is_complete(self, finished: Collection[int], unfinished: Collection[int]) -> bool:
         is_blocked = self._schedule.is_blocked
-        sources = [index for index in finished if not self._is_frozen(index)]
+        sources = [index for index in finished if not self._is_inactive(index)]
         return self._schedule.next_boundary is None and not any(
             not is_blocked(index, source) and not is_blocked(source, index)
             for index in unfinished
-            if not self._is_frozen(index)
+            if not self._is_inactive(index)
             for source in sources
         )
 
     def _follow_schedule(self) -> FollowedSchedule:
         schedule = FaultSchedule(self._plan, self._members)
-        return FollowedSchedule(schedule, SharedClock(self._directory / "clock"))
+        return FollowedSchedule(schedule, self._directory / "clock")
 
-    def _is_frozen(self, index: int) -> bool:
+    def _is_inactive(self, index: int) -> bool:
         return self.is_held_down(index) or self._schedule.find_active(Pause, index) is not None
 
     def _measure_progress(self) -> float:
@@ -141,12 +140,14 @@ class ProcessFaultInjector(FaultInjector):
         rows = rows[rows["is_active"]]
         positions: list[int] = rows["position"].tolist()
         progress = statistics.median_low(positions or [-1]) / self._total_rounds
-        self._detect_advance()
+        all_positions = self._run.process_table.rows["position"][: len(self._members)].tolist()
+        if all_positions != self._positions:
+            self._positions, self._advanced_at = all_positions, time.monotonic()
         stalled_timeouts = (time.monotonic() - self._advanced_at) / self._liveness_seconds
         boundary = self._schedule.next_boundary
         if boundary is not None and self._schedule.progress >= 0:
             return max(progress, boundary) if stalled_timeouts > _STALL_TIMEOUTS else progress
-        if stalled_timeouts > _GIVE_UP_TIMEOUTS and self._has_permanent_outage():
+        if stalled_timeouts > _ABORT_TIMEOUTS and self._has_permanent_outage():
             raise GradmeshError(
                 "the job cannot finish, because faults without an `end` leave no connected "
                 "majority of the workers; give them an `end`, or resume without --faults"
@@ -157,23 +158,18 @@ class ProcessFaultInjector(FaultInjector):
         outages = (Kill, Pause, Partition)
         return any(isinstance(fault, outages) and fault.end is None for fault in self._plan.faults)
 
-    def _detect_advance(self) -> None:
-        positions = self._run.process_table.rows["position"][: len(self._members)].tolist()
-        if positions != self._positions:
-            self._positions, self._advanced_at = positions, time.monotonic()
-
     def _pass_boundary(self, boundary: float) -> None:
         self._followed.pass_boundary()
         for rollback, index in self._schedule.iterate_targets(DiskRollback):
             if min(rollback.backup, rollback.start) == boundary:
                 copy_log(self._run.get_state_directory(index), self._get_backup(rollback, index))
         kills = [*self._schedule.iterate_targets(Kill), *self._schedule.iterate_targets(DiskFault)]
-        victims = [(fault, index) for fault, index in kills if fault.start == boundary]
-        self._processes.kill_workers([index for _, index in victims])
-        for fault, index in victims:
+        affected = [(fault, index) for fault, index in kills if fault.start == boundary]
+        self._processes.kill_workers([index for _, index in affected])
+        for fault, index in affected:
             if isinstance(fault, DiskFault):
                 self._damage_disk(fault, index)
-        self._followed.clock.boundary_count += 1
+        self._followed.shared_count[0] += 1
         self._advanced_at = time.monotonic()
         self._update_pauses()
         for fault in self._plan.faults:
@@ -204,4 +200,4 @@ class ProcessFaultInjector(FaultInjector):
         for pid in pids ^ self._paused_pids:
             send_signal(pid, signal.SIGSTOP if pid in pids else signal.SIGCONT)
         self._paused_pids = pids
-        self._unimpaired_indexes = [index for index in indexes if not self._is_frozen(index)]
+        self._unimpaired_indexes = [index for index in indexes if not self._is_inactive(index)]

@@ -20,35 +20,20 @@ from gradmesh.transport.tls import TlsContext
 from gradmesh.worker.components import WorkerComponents
 from gradmesh.worker.driver import WorkerDriver
 
-_CLOCK_TYPE = np.dtype([("boundary_count", "<i8")])
-
-
-class SharedClock:
-    """The launcher's view of the run, in a mapped file, which outlives the launcher."""
-
-    def __init__(self, path: Path) -> None:
-        self._fields = map_array(path, _CLOCK_TYPE)[0]
-
-    @property
-    def boundary_count(self) -> int:
-        """The number of fault boundaries that have passed."""
-        return int(self._fields["boundary_count"])
-
-    @boundary_count.setter
-    def boundary_count(self, count: int) -> None:
-        self._fields["boundary_count"] = count
-
 
 class FollowedSchedule:
-    """A process's copy of the fault schedule, which follows the shared clock."""
+    """A process's copy of the fault schedule, which follows the launcher's.
 
-    def __init__(self, schedule: FaultSchedule, clock: SharedClock) -> None:
-        self.clock = clock
+    The file at `clock_path` has the number of passed boundaries, and outlives the launcher.
+    """
+
+    def __init__(self, schedule: FaultSchedule, clock_path: Path) -> None:
+        self.shared_count = map_array(clock_path, np.dtype("<i8"))
         self._schedule = schedule
         self._boundary_count = 0
 
     def get_current(self) -> FaultSchedule:
-        while self._boundary_count < self.clock.boundary_count:
+        while self._boundary_count < self.shared_count.item():
             self.pass_boundary()
         return self._schedule
 

@@ -13,10 +13,10 @@ import xxhash
 from numpy.typing import NDArray
 
 from gradmesh.data.batch import Batch, slice_batch
+from gradmesh.data.growing_shard import get_latest_sampler
 from gradmesh.data.row_cache import pack_rows, unpack_rows
 from gradmesh.data.validation import (
     CountedSource,
-    get_latest_source,
     iterate_first_rows,
     read_training_rows,
 )
@@ -56,7 +56,7 @@ class StoredSplit:
     ) -> None:
         self._shard = shard
         self._store = store
-        source = get_latest_source(shard)
+        source = get_latest_sampler(shard)
         self._source: CountedSource | None = source
         self.validation_rows = unpack_rows(tensors["rows"], tensors["numeric_count"].item())
         self.revision = 0
@@ -78,7 +78,7 @@ class StoredSplit:
 
     def read_batch(self, step_index: int) -> Batch:
         batch = read_training_rows(self._marked_rows, step_index)
-        if self._source and get_latest_source(self._shard) is not self._source:
+        if self._source and get_latest_sampler(self._shard) is not self._source:
             self._disable_validation()
         return batch
 

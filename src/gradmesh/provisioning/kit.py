@@ -62,9 +62,14 @@ class Kit:
         return _create_membership(self.manifest, authority_pem, self.signed_amendments)
 
     def get_row_count(self, index: int) -> int:
-        """Return the signed row count of a worker."""
+        """Return the row count with which a worker was provisioned or added."""
+        if index < len(self.manifest.row_counts):
+            return self.manifest.row_counts[index]
+        return next(r.row_count for r in self.list_records() if r.amendment.member.index == index)
+
+    def list_records(self) -> list[AmendmentRecord]:
         authority_pem = self.credentials.authority_pem
-        return _collect_row_counts(self.manifest, authority_pem, self.signed_amendments)[index]
+        return [verify_document(authority_pem, s, AmendmentRecord) for s in self.signed_amendments]
 
     def get_signed_shards(self, *, with_former_members: bool = False) -> dict[int, SignedShard]:
         """Return the latest description of each member's shard, by worker index."""
@@ -74,8 +79,7 @@ class Kit:
             member.index: SignedShard(fingerprint or (), location or ShardLocation(), digest or "")
             for member, fingerprint, location, digest in zip_longest(manifest.members, *fields)
         }
-        for signed in self.signed_amendments:
-            record = verify_document(self.credentials.authority_pem, signed, AmendmentRecord)
+        for record in self.list_records():
             if record.amendment.action in ("add", "update"):
                 shards[record.amendment.member.index] = SignedShard(
                     record.shard_fingerprint, record.shard_location, record.row_digest
@@ -195,22 +199,6 @@ def read_membership(directory: Path, signed_amendments: tuple[bytes, ...]) -> Me
     manifest = read_manifest(directory)
     authority_pem = read_file(directory / AUTHORITY_FILE_NAME)
     return _create_membership(manifest, authority_pem, signed_amendments)
-
-
-def read_row_counts(directory: Path, signed_amendments: tuple[bytes, ...]) -> dict[int, int]:
-    """As `read_membership`, for the signed row count of each worker."""
-    authority_pem = read_file(directory / AUTHORITY_FILE_NAME)
-    return _collect_row_counts(read_manifest(directory), authority_pem, signed_amendments)
-
-
-def _collect_row_counts(
-    manifest: Manifest, authority_pem: bytes, signed_amendments: tuple[bytes, ...]
-) -> dict[int, int]:
-    row_counts = dict(enumerate(manifest.row_counts))
-    for signed in signed_amendments:
-        record = verify_document(authority_pem, signed, AmendmentRecord)
-        row_counts.setdefault(record.amendment.member.index, record.row_count)
-    return row_counts
 
 
 def _create_membership(

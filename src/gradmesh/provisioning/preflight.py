@@ -1,10 +1,11 @@
 """Checks a job against its data, and derives the manifest. Nothing here writes a run or a kit."""
 
+import dataclasses
 import logging
 import secrets
 from collections.abc import Collection, Sequence
-from dataclasses import dataclass
 from pathlib import Path
+from typing import Any
 
 from msgspec.structs import replace
 
@@ -13,16 +14,18 @@ from gradmesh.config_file import read_toml
 from gradmesh.data.encoding import FeatureEncoding
 from gradmesh.data.encoding_inheritance import inherit_encoding
 from gradmesh.data.key_owners import find_owned_buckets
+from gradmesh.data.merged_statistics import (
+    compute_common_mean_weight,
+    detect_row_identity,
+    merge_frequencies,
+    merge_statistics,
+)
 from gradmesh.data.reader import iterate_batches
 from gradmesh.data.shards import find_shards
 from gradmesh.data.statistics import (
     ShardStatistics,
-    compute_common_mean_weight,
     compute_statistics,
     compute_statistics_in_children,
-    detect_row_identity,
-    merge_frequencies,
-    merge_statistics,
 )
 from gradmesh.errors import InputError, prefix_errors
 from gradmesh.job import Job, check_key_effects, load_job, parse_job
@@ -41,6 +44,7 @@ from gradmesh.provisioning.topology import (
 )
 from gradmesh.provisioning.traffic import find_busiest_link, list_transfers
 from gradmesh.provisioning.tree_layout import TreeLayout, analyze_layout, list_typical_terms
+from gradmesh.training.config import TrainingConfig
 from gradmesh.training.defaults import (
     resolve_local_steps,
     resolve_lookahead_steps,
@@ -60,7 +64,7 @@ from gradmesh.training.warm_start import inherit_architecture, transfer_paramete
 _logger = logging.getLogger(__name__)
 
 
-@dataclass(frozen=True)
+@dataclasses.dataclass(frozen=True)
 class JobPlan:
     """A job that has passed the preflight check.
 
@@ -99,84 +103,36 @@ def check_job(
     with prefix_errors(job_path):
         if (is_external := job.model.kind == "external") and not needs_addresses:
             raise InputError(f"{EXTERNAL_MODEL_MESSAGE}; it needs sites.addresses")
-        if is_external and "data" not in document and statistics_directory is None:
-            worker_count = max(sum(site.workers for site in job.sites), 1)
-            sites, members = _check_topology(job, worker_count, needs_addresses=True)
-            encoding = FeatureEncoding(label="", positive_rate=0.0)
-            plan = _plan_external_job(job, sites, members, [], encoding)
-            check_key_effects(job, document, len(plan.manifest.members))
-            return plan
-        if statistics_directory is None:
-            paths = find_shards(job.data, job_path.parent)
-        else:
+        if statistics_directory is not None:
             paths = find_statistics_files(statistics_directory)
-        check_key_effects(job, document, len(paths))
-        sites, members = _check_topology(job, len(paths), needs_addresses=needs_addresses)
+        elif is_external and "data" not in document:
+            paths = []
+        else:
+            paths = find_shards(job.data, job_path.parent)
+        worker_count = len(paths) or max(sum(site.workers for site in job.sites), 1)
+        check_key_effects(job, document, worker_count)
+        sites, members = create_topology(job, worker_count)
+        check_connectivity(create_fixed_membership(sites, members))
+        members = assign_addresses(job, members) if needs_addresses else members
         if statistics_directory is not None:
             shards = [read_statistics(path, job.data) for path in paths]
         elif may_fork:
             shards = compute_statistics_in_children(paths, job.data)
         else:
             shards = [compute_statistics(path, job.data) for path in paths]
-        encoding = merge_statistics(shards, job.data)
+        manifest = _create_manifest(job, sites, members, shards)
         if not allows_duplicates and (message := next(describe_duplicate_shards(shards), None)):
             raise InputError(message)
         if is_external:
-            return _plan_external_job(job, sites, members, shards, encoding)
-        parameters = None
-        if job.model.initial:
-            path, model_keys = job_path.parent / job.model.initial, document["model"]
-            job, encoding, parameters = _inherit_model(path, job, model_keys, encoding, shards)
-        trainer = create_trainer(job.model, encoding)
-        if job.model.factory:
-            check_trainer(trainer, job.model, encoding)
-            if job.data.weight_column:
-                check_use_of_weights(trainer, encoding)
-    layout = trainer.layout
-    row_counts, given_keys = tuple(s.row_count for s in shards), document.get("training", {})
-    training = resolve_local_steps(
-        job.training, given_keys, encoding.positive_rate, row_counts, job.data.weighting
-    )
-    # Only a round across sites of separate machines leaves cores idle. A small job is reproducible.
-    has_idle_time = len(sites) > 1 and any(site.addresses for site in job.sites)
-    has_idle_time &= len(members) >= MEMBERS_PER_ATTACKER and not job.tracking.overlap
-    if layout.sparse_names and has_idle_time:
-        training = resolve_lookahead_steps(training, given_keys, row_counts)
-    training = resolve_validation_fraction(
-        training, given_keys, encoding.positive_rate, sum(row_counts)
-    )
-    model = resolve_l2(job.model, training, trainer, encoding, len(paths))
-    job = replace(job, model=model, training=training)
-    manifest = Manifest(
-        job_id=secrets.token_hex(8),
-        job=job,
-        sites=sites,
-        members=members,
-        row_counts=row_counts,
-        shard_fingerprints=tuple(shard.fingerprint for shard in shards),
-        shard_locations=tuple(shard.location for shard in shards),
-        row_digests=tuple(map(compute_row_digest, shards)),
-        encoding=encoding,
-        initial_digest=b"" if parameters is None else compute_digest(parameters.tobytes()),
-        model_layout=layout.compute_fingerprint(),
-        has_buffers=getattr(trainer, "has_buffers", False),
-        bucket_frequencies=merge_frequencies(shards, job.data, encoding),
-        mean_weight=compute_common_mean_weight(shards, job.data),
-        row_identity=detect_row_identity(shards, job.data, encoding),
-    )
-    if not job.model.factory:
-        manifest = replace(manifest, owned_buckets=find_owned_buckets(shards, job.data, encoding))
-    elif job.training.early_stopping:
-        manifest = replace(manifest, loss_scale=measure_loss_scale(trainer, encoding))
-    if list_fixed_keys := getattr(trainer, "list_fixed_keys", None):
-        manifest = replace(manifest, fixed_keys=list_fixed_keys(training))
-    manifest = add_profiles(manifest, shards, layout)
-    if statistics_directory is None and job.data.holdout is not None:
-        with prefix_errors(f"{job_path}: data.holdout"):
-            _check_holdout(job_path.parent / job.data.holdout, manifest)
-    _warn_of_equal_rows(manifest, shards)
-    shard_paths = () if statistics_directory else paths
-    return JobPlan(manifest, shards, layout.parameter_count, parameters, shard_paths)
+            # Only the clip uses its encoding. Workers compare their layouts in their handshakes.
+            manifest = add_profiles(manifest, shards, ParameterLayout(())) if shards else manifest
+            return JobPlan(manifest, shards, 0)
+        plan = _plan_model(manifest, shards, document, job_path.parent)
+        if statistics_directory is None and job.data.holdout is not None:
+            with prefix_errors("data.holdout"):
+                _check_holdout(job_path.parent / job.data.holdout, plan.manifest)
+    _warn_of_equal_rows(plan.manifest, shards)
+    return plan if statistics_directory else dataclasses.replace(plan, shard_paths=paths)
 
 
 def check_job_as_written(
@@ -217,24 +173,14 @@ def analyze_provisioned_layout(manifest: Manifest, shard_paths: Sequence[Path] =
     return replace(analyze_layout(roster, weights, has_large_vectors=is_large), busiest_link=link)
 
 
-def _check_topology(
-    job: Job, worker_count: int, *, needs_addresses: bool
-) -> tuple[tuple[Site, ...], tuple[Member, ...]]:
-    sites, members = create_topology(job, worker_count)
-    membership = create_fixed_membership(sites, members)
-    check_connectivity(membership)
-    return sites, assign_addresses(job, members) if needs_addresses else members
-
-
-def _plan_external_job(
-    job: Job,
-    sites: tuple[Site, ...],
-    members: tuple[Member, ...],
-    shards: list[ShardStatistics],
-    encoding: FeatureEncoding,
-) -> JobPlan:
-    """Only the clip uses `encoding`. Workers compare their modules' layouts in their handshakes."""
-    manifest = Manifest(
+def _create_manifest(
+    job: Job, sites: tuple[Site, ...], members: tuple[Member, ...], shards: list[ShardStatistics]
+) -> Manifest:
+    """Return the fields that need no model. Only an external job can have no `shards`."""
+    encoding = FeatureEncoding(label="", positive_rate=0.0)
+    if shards:
+        encoding = merge_statistics(shards, job.data)
+    return Manifest(
         job_id=secrets.token_hex(8),
         job=job,
         sites=sites,
@@ -243,13 +189,60 @@ def _plan_external_job(
         shard_fingerprints=tuple(shard.fingerprint for shard in shards),
         row_digests=tuple(map(compute_row_digest, shards)),
         encoding=encoding,
+        bucket_frequencies=merge_frequencies(shards, job.data, encoding),
         model_layout="",
     )
-    if shards:
+
+
+def _plan_model(
+    manifest: Manifest, shards: list[ShardStatistics], document: dict[str, Any], directory: Path
+) -> JobPlan:
+    """Add the model, and the defaults that depend on it. `document` is the job file's content."""
+    job, encoding, parameters = manifest.job, manifest.encoding, None
+    if job.model.initial:
+        path = directory / job.model.initial
+        job, encoding, parameters = _inherit_model(path, job, document["model"], encoding, shards)
         frequencies = merge_frequencies(shards, job.data, encoding)
-        manifest = replace(manifest, bucket_frequencies=frequencies)
-        manifest = add_profiles(manifest, shards, ParameterLayout(()))
-    return JobPlan(manifest, shards, 0)
+        manifest = replace(manifest, encoding=encoding, bucket_frequencies=frequencies)
+    trainer = create_trainer(job.model, encoding)
+    if job.model.factory:
+        check_trainer(trainer, job.model, encoding)
+        if job.data.weight_column:
+            check_use_of_weights(trainer, encoding)
+    layout = trainer.layout
+    training = _resolve_training(manifest, document.get("training", {}), layout)
+    model = resolve_l2(job.model, training, trainer, encoding, len(shards))
+    manifest = replace(
+        manifest,
+        job=replace(job, model=model, training=training),
+        shard_locations=tuple(shard.location for shard in shards),
+        initial_digest=b"" if parameters is None else compute_digest(parameters.tobytes()),
+        model_layout=layout.compute_fingerprint(),
+        has_buffers=getattr(trainer, "has_buffers", False),
+        mean_weight=compute_common_mean_weight(shards, job.data),
+        row_identity=detect_row_identity(shards, job.data, encoding),
+    )
+    if not model.factory:
+        manifest = replace(manifest, owned_buckets=find_owned_buckets(shards, job.data, encoding))
+    elif training.early_stopping:
+        manifest = replace(manifest, loss_scale=measure_loss_scale(trainer, encoding))
+    if list_fixed_keys := getattr(trainer, "list_fixed_keys", None):
+        manifest = replace(manifest, fixed_keys=list_fixed_keys(training))
+    manifest = add_profiles(manifest, shards, layout)
+    return JobPlan(manifest, shards, layout.parameter_count, parameters)
+
+
+def _resolve_training(
+    manifest: Manifest, given_keys: Collection[str], layout: ParameterLayout
+) -> TrainingConfig:
+    job, row_counts, rate = manifest.job, manifest.row_counts, manifest.encoding.positive_rate
+    training = resolve_local_steps(job.training, given_keys, rate, row_counts, job.data.weighting)
+    # Only a round across sites of separate machines leaves cores idle. A small job is reproducible.
+    has_idle_time = len(manifest.sites) > 1 and any(site.addresses for site in job.sites)
+    has_idle_time &= len(manifest.members) >= MEMBERS_PER_ATTACKER and not job.tracking.overlap
+    if layout.sparse_names and has_idle_time:
+        training = resolve_lookahead_steps(training, given_keys, row_counts)
+    return resolve_validation_fraction(training, given_keys, rate, sum(row_counts))
 
 
 def _inherit_model(

@@ -14,16 +14,16 @@ from numpy.typing import NDArray
 
 from gradmesh.data.distribution import compute_bin_centers
 from gradmesh.data.encoding import TIMESTAMP_PERIODS_SECONDS, NumericFeature
+from gradmesh.data.frequencies import MIN_FREQUENCY
 from gradmesh.data.key_owners import MIN_OWNED_FRACTION
+from gradmesh.data.merged_statistics import merge_frequencies
 from gradmesh.data.profiling import ColumnStatistics
-from gradmesh.data.statistics import ShardStatistics, merge_frequencies
+from gradmesh.data.statistics import ShardStatistics
 from gradmesh.protocol import Member, TensorProfile
 from gradmesh.provisioning.manifest import Manifest
 from gradmesh.training.layout import ParameterLayout, TensorSpec
 from gradmesh.training.learner import MIN_TABLE_ROW_COUNT
 
-# The manifest lists no bucket below this frequency.
-_MIN_FREQUENCY = 1 / 1024
 # With this many positive rows, a shard's sampling noise is about as long as their mean gradient.
 _NOISY_POSITIVE_COUNT = 100
 # A model can tell shards apart whose mean features have a larger squared distance than this.
@@ -109,7 +109,7 @@ def _round_value(value: float) -> float:
 def _compute_offset(manifest: Manifest) -> float:
     """Return the curvature of the regularizer, as a frequency."""
     rate, row_count = manifest.encoding.positive_rate, manifest.encoding.effective_row_count
-    return max(manifest.job.model.compute_l2(rate, row_count) / (rate * (1 - rate)), _MIN_FREQUENCY)
+    return max(manifest.job.model.compute_l2(rate, row_count) / (rate * (1 - rate)), MIN_FREQUENCY)
 
 
 def _describe_member(

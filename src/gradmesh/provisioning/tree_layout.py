@@ -8,9 +8,14 @@ from itertools import accumulate
 
 from msgspec import Struct
 
-from gradmesh.protocol import MEMBERS_PER_ATTACKER, Member, Roster, Site, TreePlan
+from gradmesh.protocol import (
+    MEMBERS_PER_ATTACKER,
+    Roster,
+    TreePlan,
+    create_mask,
+    is_quorum_of,
+)
 from gradmesh.provisioning.site_graph import SiteGraph
-from gradmesh.provisioning.topology import create_fixed_membership
 from gradmesh.provisioning.traffic import LinkTraffic, list_transfers
 
 
@@ -48,10 +53,9 @@ class TreeLayout(Struct, frozen=True, kw_only=True):
 
 def compute_quorum_size(member_count: int) -> int:
     """Return the number of members that are a quorum, whichever they are."""
-    members = [Member(index, "") for index in range(member_count)]
-    roster = Roster(create_fixed_membership([Site("", ("",))], members), seed=0, is_defended=False)
-    masks = (roster.mask >> shift << shift for shift in reversed(range(member_count)))
-    return next(filter(roster.is_quorum, masks)).bit_count()
+    member_mask = create_mask(range(member_count))
+    masks = (member_mask >> shift << shift for shift in reversed(range(member_count)))
+    return next(mask.bit_count() for mask in masks if is_quorum_of(mask, member_mask))
 
 
 def compute_effective_node_count(weights: Sequence[float], speeds: Sequence[float]) -> float:

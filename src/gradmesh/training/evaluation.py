@@ -15,7 +15,7 @@ from gradmesh.data.config import normalize_name
 from gradmesh.data.key_text import normalize_keys
 from gradmesh.data.reader import iterate_batches, iterate_batches_with_column
 from gradmesh.data.shards import list_files
-from gradmesh.data.values import BOOLEAN_SPELLINGS
+from gradmesh.data.values import ALL_BOOLEAN_ALIASES
 from gradmesh.errors import InputError
 from gradmesh.training.histogram_pooling import (
     compute_ranking_ranges,
@@ -149,12 +149,11 @@ def _iterate_groups(
 def _create_evaluation(
     groups: Mapping[str, Sequence[HistogramRecord]], group_column: str | None
 ) -> Evaluation:
-    booleans = {text: key for aliases in BOOLEAN_SPELLINGS for text, key in aliases.items()}
     # "t" and "f" keep their names unless another file spells the same values differently.
-    if group_column and groups.keys() - {"0", "1", MISSING_GROUP_NAME} <= booleans.keys():
+    if group_column and groups.keys() - {"0", "1", MISSING_GROUP_NAME} <= set(ALL_BOOLEAN_ALIASES):
         merged: dict[str, list[HistogramRecord]] = defaultdict(list)
         for name, records in groups.items():
-            merged[booleans.get(name, name)] += records
+            merged[ALL_BOOLEAN_ALIASES.get(name, name)] += records
         groups = merged if len(groups) - len(merged) >= 2 else groups
     overall = _evaluate_records([record for records in groups.values() for record in records])
     names = list(groups) if len(groups) > 1 else []

@@ -20,12 +20,12 @@ from gradmesh.protocol import (
     Step,
     Validation,
 )
-from gradmesh.training.batch_resizer import BatchResizer
 from gradmesh.training.built_in import BuiltInTrainer
 from gradmesh.training.config import TrainingConfig
 from gradmesh.training.layout import ParameterLayout
 from gradmesh.training.lookahead import LookaheadLearner
 from gradmesh.training.moving_average import AveragingLearner
+from gradmesh.training.task_source import TaskSource
 from gradmesh.training.time_limit import TimeLimit
 from gradmesh.training.trainer import Trainer
 from gradmesh.training.trainer_checks import compute_checked_gradient
@@ -76,8 +76,7 @@ def create_learner(
         has_sparse_tables: False for a manifest without any, as that of an earlier release.
     """
     split = cast(Split, batch_source) if training_config.validation_fraction else None
-    resizer = BatchResizer(batch_source, training_config.batch_size)
-    source = _RelabelingSource(resizer)
+    source = TaskSource(batch_source, training_config.batch_size)
     if isinstance(trainer, LearnerProvider):
         learner = trainer.create_learner(
             source, objective_weight, training_config, has_sparse_tables
@@ -89,22 +88,10 @@ def create_learner(
     if initial_parameters is not None:
         learner.load_state(LearnerState(initial_parameters))
     validator = _Validator(trainer, split, training_config.batch_size) if split else None
-    learner = _ShardLearner(learner, source, resizer, validator)
+    learner = _TaskLearner(learner, source, validator)
     if training_config.lookahead_steps:
         learner = LookaheadLearner(learner, training_config)
     return AveragingLearner(learner, training_config) if training_config.is_continuous else learner
-
-
-class _RelabelingSource:
-    def __init__(self, batch_source: BatchSource) -> None:
-        self._batch_source = batch_source
-        self.has_zero_labels = False
-
-    def read_batch(self, step_index: int) -> Batch:
-        batch = self._batch_source.read_batch(step_index)
-        if self.has_zero_labels:
-            return dataclasses.replace(batch, labels=np.zeros_like(batch.labels))
-        return batch
 
 
 class _Validator:
@@ -141,28 +128,20 @@ class _Validator:
         return float(np.average(losses, weights=[len(batch.labels) for batch in batches]))
 
 
-class _ShardLearner(LearnerWrapper):
+class _TaskLearner(LearnerWrapper):
     """Implements `has_zero_labels`, `needs_validation` and a changed batch size for a learner."""
 
-    def __init__(
-        self,
-        learner: Learner,
-        source: _RelabelingSource,
-        resizer: BatchResizer,
-        validator: _Validator | None,
-    ) -> None:
+    def __init__(self, learner: Learner, source: TaskSource, validator: _Validator | None) -> None:
         super().__init__(learner)
         self._source = source
-        self._resizer = resizer
         self._validator = validator
 
     def apply_step(self, step: Step) -> None:
-        self._resizer.start_reading(step)
+        self._source.start_reading(step)
         super().apply_step(step)
 
     def compute_gradient(self, task: GradientTask) -> Gradient:
-        self._source.has_zero_labels = task.has_zero_labels
-        gradient = self._resizer.compute_gradient(self._learner, task)
+        gradient = self._source.compute_gradient(self._learner, task)
         if not (task.needs_validation and self._validator):
             return gradient
         validation = self._validator.validate_model(self.get_parameters(), task.reference)

@@ -12,6 +12,7 @@ import pyarrow.parquet as pq
 from gradmesh.arrays import FloatVector
 from gradmesh.data.columns import Column
 from gradmesh.data.config import normalize_name
+from gradmesh.data.csv_files import CODECS
 from gradmesh.errors import InputError
 from gradmesh.training.output_file import open_output_file
 
@@ -19,7 +20,6 @@ _SCORE_FIELD = pa.field("score", pa.float64())
 _PARQUET_SUFFIXES = ("", ".parquet", ".parq", ".pq")
 _MAX_BUFFERED_CHUNKS = 256
 _DELIMITERS = {".csv": ",", ".tsv": "\t"}
-_CODECS = {".gz": "gzip", ".bz2": "bz2", ".zst": "zstd", ".lz4": "lz4"}
 
 
 def write_scores(
@@ -64,12 +64,12 @@ def _parse_suffixes(path: Path) -> tuple[str | None, str | None]:
     """Return the delimiter, which is None for Parquet, and the compression codec."""
     if path.suffix.lower() in _PARQUET_SUFFIXES:
         return None, None
-    codec = _CODECS.get(path.suffix.lower())
+    codec = CODECS.get(path.suffix.lower())
     if delimiter := _DELIMITERS.get((Path(path.stem) if codec else path).suffix.lower()):
         return delimiter, codec
     raise InputError(
         f"{path}: the suffix names no supported format. Use .parquet, or .csv or .tsv with an "
-        f"optional {', '.join(_CODECS)}."
+        f"optional {', '.join(CODECS)}."
     )
 
 

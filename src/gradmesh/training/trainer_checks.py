@@ -8,7 +8,6 @@ from msgspec.structs import replace
 from gradmesh.arrays import FloatVector
 from gradmesh.data.batch import Batch
 from gradmesh.data.encoding import FeatureEncoding
-from gradmesh.data.encoding_inheritance import list_bucket_offsets
 from gradmesh.errors import InputError
 from gradmesh.training.config import ModelConfig
 from gradmesh.training.factory import create_example_batch, create_trainer
@@ -119,7 +118,7 @@ def _find_key_tables(
 ) -> set[str]:
     """Return those of `names` whose rows 0 and 1 affect only the scores of that bucket."""
     batch = create_example_batch(encoding)
-    batch.categorical[:] = list_bucket_offsets(encoding)[:-1]
+    batch.categorical[:] = encoding.list_bucket_offsets()
     batch.categorical[:, 0] = 0, 1
     scores = trainer.predict(parameters.copy(), batch)
 

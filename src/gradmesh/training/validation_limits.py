@@ -9,8 +9,8 @@ from typing import NamedTuple
 
 import numpy as np
 
-from gradmesh.data.batch import Batch
 from gradmesh.data.encoding import FeatureEncoding
+from gradmesh.training.factory import create_example_batch
 from gradmesh.training.learner import LossProvider
 from gradmesh.training.trainer import Trainer
 
@@ -74,11 +74,8 @@ def measure_loss_scale(trainer: Trainer, encoding: FeatureEncoding) -> float:
     """Return the ratio of the trainer's validation loss to the log loss, as a class weight sets."""
     if not isinstance(trainer, LossProvider):
         return 1.0
-    batch = Batch(
-        np.zeros((2, encoding.numeric_count), np.float32),
-        np.zeros((2, encoding.categorical_count), np.int32),
-        np.arange(2, dtype=np.float32),
-    )
+    batch = create_example_batch(encoding)
+    batch.labels[1] = 1
     parameters = trainer.create_parameters(0)
     with np.errstate(all="ignore"):
         log_loss = -np.log(np.abs(1 - batch.labels - trainer.predict(parameters, batch))).mean()

@@ -18,7 +18,6 @@ from gradmesh.data.encoding_inheritance import (
     Indices,
     InputSources,
     find_input_sources,
-    list_bucket_offsets,
 )
 from gradmesh.errors import InputError
 from gradmesh.training.config import ModelConfig
@@ -148,11 +147,11 @@ def _has_old_scores(
     saved: SavedModel, trainer: Trainer, parameters: FloatVector, encoding: FeatureEncoding
 ) -> bool:
     """Compare both models on random rows. `encoding` has every input of `saved`, in its order."""
-    generator, offsets = np.random.default_rng(0), list_bucket_offsets(encoding)
+    generator, offsets = np.random.default_rng(0), encoding.list_bucket_offsets()
     sources, labels = find_input_sources(saved.encoding, encoding), np.zeros(0, np.float32)
     numeric = generator.standard_normal((_PROBE_ROW_COUNT, encoding.numeric_count), np.float32)
     shape = _PROBE_ROW_COUNT, encoding.categorical_count
-    buckets = generator.integers(offsets[:-1], offsets[1:], shape, np.int32)
+    buckets = generator.integers(offsets, [*offsets, encoding.bucket_count][1:], shape, np.int32)
     old_buckets = sources.buckets[buckets[:, sources.categorical >= 0]].astype(np.int32, "C")
     old_batch = Batch(numeric[:, sources.numeric >= 0].copy(), old_buckets, labels)
     expected = saved.trainer.predict(saved.parameters.copy(), old_batch)

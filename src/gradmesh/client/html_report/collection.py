@@ -8,8 +8,9 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from gradmesh.audit.weights import get_weight_summary
 from gradmesh.client.amendments import update_membership
-from gradmesh.client.audit import JobAudit, add_applied_weights, audit_job, convert_verdict
+from gradmesh.client.audit import JobAudit, audit_job, convert_verdict
 from gradmesh.client.cluster import Cluster, open_cluster
 from gradmesh.client.descriptions import describe_wait, list_membership_warnings
 from gradmesh.client.queries import query_all_workers
@@ -22,7 +23,7 @@ from gradmesh.provisioning.kit import read_manifest
 from gradmesh.provisioning.manifest import Manifest
 from gradmesh.worker.query_handler import Query
 
-# Each history covers the whole cluster. Several add both sides of a partition, and outvote a liar.
+# Each history covers the whole cluster. Several cover a partition, and outvote an attacker.
 _MAX_HISTORY_COUNT = 18
 
 
@@ -74,7 +75,7 @@ def _read_state_directory(directory: Path) -> ReportSource:
             "it trains, and when it exits"
         )
     status = history.status
-    audit = add_applied_weights(convert_verdict(status.audit, set()), status)
+    audit = convert_verdict(status.audit, set()).add_weights(get_weight_summary(status))
     return ReportSource(manifest, list(status.members), audit, [history])
 
 
