@@ -19,12 +19,7 @@ from gradmesh.client.rejected_files import WorkerRejections, collect_rejected_fi
 from gradmesh.client.run_directory import RunDirectory
 from gradmesh.client.states import read_durable_states, read_findings
 from gradmesh.client.views import select_corroborated, select_view
-from gradmesh.protocol import (
-    AuditVerdict,
-    Finding,
-    WorkerStatus,
-    count_attackers,
-)
+from gradmesh.protocol import AuditVerdict, Finding, WorkerStatus, count_attackers
 from gradmesh.storage.lock import is_directory_locked
 from gradmesh.worker.query_handler import Answer, Query
 

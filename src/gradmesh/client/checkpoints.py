@@ -10,10 +10,7 @@ from gradmesh.client.cluster import Cluster, create_unreachable_error, open_clus
 from gradmesh.client.states import is_state_directory, read_durable_state
 from gradmesh.client.views import read_stored_view, select_view
 from gradmesh.errors import GradmeshError, InputError
-from gradmesh.protocol import (
-    CheckpointStatus,
-    list_checkpoint_statuses,
-)
+from gradmesh.protocol import CheckpointStatus, list_checkpoint_statuses
 
 
 class RetainedCheckpoint(Struct, frozen=True):

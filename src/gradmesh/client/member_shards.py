@@ -9,16 +9,11 @@ from gradmesh.client.cluster import Cluster
 from gradmesh.client.run_directory import RunDirectory
 from gradmesh.data.merged_statistics import CLIP_LIMIT
 from gradmesh.data.reader import encode_file
-from gradmesh.data.shard_fingerprint import (
-    compute_shard_fingerprint,
-    find_digests,
-)
+from gradmesh.data.shard_fingerprint import compute_shard_fingerprint, find_digests
 from gradmesh.data.shards import find_shared_path, list_data_files
 from gradmesh.data.statistics import ShardStatistics, compute_statistics
 from gradmesh.errors import InputError
-from gradmesh.paths import (
-    path_exists,
-)
+from gradmesh.paths import path_exists
 from gradmesh.provisioning.shard_identity import compute_row_digest
 from gradmesh.provisioning.statistics_file import read_statistics
 

@@ -28,9 +28,7 @@ from gradmesh.client.member_shards import (
 from gradmesh.client.removals import list_members_with_rows, plan_removal
 from gradmesh.data.statistics import ShardStatistics
 from gradmesh.errors import InputError, prefix_errors
-from gradmesh.paths import (
-    path_exists,
-)
+from gradmesh.paths import path_exists
 from gradmesh.protocol import MAX_ALLOWANCE, MAX_WORKER_COUNT, Member
 from gradmesh.provisioning.kit import (
     CERTIFICATE_FILE_NAME,

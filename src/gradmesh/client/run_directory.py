@@ -13,11 +13,7 @@ from msgspec import Struct
 from gradmesh.client.process_table import ProcessTable
 from gradmesh.data.shards import list_files
 from gradmesh.errors import InputError, translate_os_errors
-from gradmesh.paths import (
-    is_directory,
-    path_exists,
-    resolve_directories,
-)
+from gradmesh.paths import is_directory, path_exists, resolve_directories
 from gradmesh.provisioning.kit import MANIFEST_FILE_NAME
 from gradmesh.storage.files import create_directory, sync_directory, write_atomically
 from gradmesh.worker.model_output import MODEL_FILE_NAME

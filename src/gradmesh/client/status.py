@@ -19,13 +19,7 @@ from gradmesh.client.run_directory import RunDirectory
 from gradmesh.client.states import read_progress
 from gradmesh.client.views import read_stored_view, select_view
 from gradmesh.monitoring.quality import SiteQuality, compute_row_ages, summarize_sites
-from gradmesh.protocol import (
-    Overrides,
-    TermStatus,
-    Verdict,
-    WorkerStateName,
-    WorkerStatus,
-)
+from gradmesh.protocol import Overrides, TermStatus, Verdict, WorkerStateName, WorkerStatus
 from gradmesh.provisioning.tree_layout import compute_quorum_size
 from gradmesh.worker.query_handler import Query
 

@@ -12,9 +12,7 @@ from gradmesh.client.queries import query_all_workers
 from gradmesh.client.run_directory import RunDirectory
 from gradmesh.client.states import is_state_directory
 from gradmesh.errors import GradmeshError, InputError
-from gradmesh.paths import (
-    path_exists,
-)
+from gradmesh.paths import path_exists
 from gradmesh.provisioning.kit import CERTIFICATE_FILE_NAME, load_kit
 from gradmesh.storage.lock import UNKNOWN_PID, find_directory_holder, is_directory_locked
 from gradmesh.worker.query_handler import Query

@@ -23,12 +23,7 @@ from msgspec.structs import replace
 from gradmesh.data.batch import Batch
 from gradmesh.data.config import DataConfig
 from gradmesh.data.encoding import FeatureEncoding
-from gradmesh.data.file_history import (
-    FileHistory,
-    FileListing,
-    FileSet,
-    list_file_versions,
-)
+from gradmesh.data.file_history import FileHistory, FileListing, FileSet, list_file_versions
 from gradmesh.data.file_scanner import FileScanner
 from gradmesh.data.rejected_files import read_rejected_files, write_rejected_files
 from gradmesh.data.sampler import ShardSampler

@@ -31,11 +31,7 @@ from gradmesh.data.encoding import (
 )
 from gradmesh.data.frequencies import estimate_frequencies
 from gradmesh.data.profiling import ColumnKind, ColumnStatistics
-from gradmesh.data.row_identity import (
-    RowIdentity,
-    choose_identity,
-    find_named_identifiers,
-)
+from gradmesh.data.row_identity import RowIdentity, choose_identity, find_named_identifiers
 from gradmesh.data.statistics import ShardStatistics, build_schema_error
 from gradmesh.errors import InputError
 

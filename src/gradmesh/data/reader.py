@@ -12,10 +12,7 @@ from gradmesh.data.batch import Batch
 from gradmesh.data.columns import Column, ColumnSelection
 from gradmesh.data.config import DataConfig, normalize_name
 from gradmesh.data.data_file import DataFile
-from gradmesh.data.encoding import (
-    TIMESTAMP_PERIODS_SECONDS,
-    FeatureEncoding,
-)
+from gradmesh.data.encoding import TIMESTAMP_PERIODS_SECONDS, FeatureEncoding
 from gradmesh.data.files import read_chunks, read_raw_chunks, simplify_types
 from gradmesh.data.read_ahead import read_ahead
 from gradmesh.data.shards import list_data_files

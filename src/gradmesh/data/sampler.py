@@ -47,12 +47,7 @@ from gradmesh.data.row_cache import (
     unpack_rows,
 )
 from gradmesh.data.row_roles import RowRoles
-from gradmesh.data.segments import (
-    SegmentPartition,
-    StratifiedPartition,
-    Stripes,
-    plan_segments,
-)
+from gradmesh.data.segments import SegmentPartition, StratifiedPartition, Stripes, plan_segments
 from gradmesh.data.shards import list_data_files
 from gradmesh.data.sources import ALL_TIMES, Source
 from gradmesh.data.time_window import select_window_rows

@@ -12,17 +12,11 @@ from gradmesh.data.children import run_in_children
 from gradmesh.data.columns import ColumnSelection
 from gradmesh.data.config import DataConfig, normalize_name
 from gradmesh.data.data_file import DataFile
-from gradmesh.data.encoding import (
-    ENCODING_VERSION,
-    EncodingVersion,
-)
+from gradmesh.data.encoding import ENCODING_VERSION, EncodingVersion
 from gradmesh.data.key_text import normalize_keys
 from gradmesh.data.memo import Memo
 from gradmesh.data.profiling import ColumnProfiler, ColumnStatistics
-from gradmesh.data.row_identity import (
-    RowSample,
-    sample_rows,
-)
+from gradmesh.data.row_identity import RowSample, sample_rows
 from gradmesh.data.shard_fingerprint import ShardFingerprint, compute_shard_fingerprint
 from gradmesh.data.shard_id import ShardLocation, locate_shard
 from gradmesh.data.shards import list_data_files

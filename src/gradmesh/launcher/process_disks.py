@@ -6,10 +6,7 @@ from contextlib import closing, suppress
 from pathlib import Path
 
 from gradmesh.storage.disk import DirectoryReader
-from gradmesh.storage.segments import (
-    HEADER_BYTES,
-    scan_log,
-)
+from gradmesh.storage.segments import HEADER_BYTES, scan_log
 from gradmesh.storage.snapshot import DirectorySnapshot
 
 

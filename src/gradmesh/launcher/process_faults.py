@@ -18,10 +18,7 @@ from gradmesh.errors import GradmeshError, InputError, prefix_errors
 from gradmesh.job import Job, load_job
 from gradmesh.launcher.launcher import FaultInjector, LaunchListener
 from gradmesh.launcher.process_disks import copy_log, corrupt_log, erase_directory
-from gradmesh.launcher.process_worker import (
-    FaultyDriver,
-    FollowedSchedule,
-)
+from gradmesh.launcher.process_worker import FaultyDriver, FollowedSchedule
 from gradmesh.launcher.processes import WorkerProcesses
 from gradmesh.protocol import Member
 from gradmesh.provisioning.kit import read_manifest

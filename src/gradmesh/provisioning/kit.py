@@ -16,10 +16,7 @@ from typing import NamedTuple
 from gradmesh.data.shard_fingerprint import ShardFingerprint
 from gradmesh.data.shard_id import ShardLocation
 from gradmesh.errors import InputError, ReadError
-from gradmesh.paths import (
-    path_exists,
-    read_file,
-)
+from gradmesh.paths import path_exists, read_file
 from gradmesh.protocol import Amendment, Membership
 from gradmesh.provisioning.initial_model import link_initial_parameters
 from gradmesh.provisioning.manifest import AmendmentRecord, Manifest, verify_document

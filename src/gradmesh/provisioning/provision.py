@@ -8,10 +8,7 @@ from msgspec.structs import replace
 
 from gradmesh.arrays import FloatVector
 from gradmesh.errors import InputError
-from gradmesh.paths import (
-    is_regular_file,
-    list_children,
-)
+from gradmesh.paths import is_regular_file, list_children
 from gradmesh.provisioning.initial_model import write_initial_parameters
 from gradmesh.provisioning.kit import (
     AUTHORITY_KEY_FILE_NAME,

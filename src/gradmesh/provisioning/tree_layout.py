@@ -8,13 +8,7 @@ from itertools import accumulate
 
 from msgspec import Struct
 
-from gradmesh.protocol import (
-    MEMBERS_PER_ATTACKER,
-    Roster,
-    TreePlan,
-    create_mask,
-    is_quorum_of,
-)
+from gradmesh.protocol import MEMBERS_PER_ATTACKER, Roster, TreePlan, create_mask, is_quorum_of
 from gradmesh.provisioning.site_graph import SiteGraph
 from gradmesh.provisioning.traffic import LinkTraffic, list_transfers
 

@@ -8,10 +8,7 @@ from gradmesh.data.encoding import FeatureEncoding
 from gradmesh.training.built_in import BuiltInTrainer, Tensors
 from gradmesh.training.config import ModelConfig
 from gradmesh.training.layout import TensorSpec
-from gradmesh.training.objective import (
-    compute_log_loss,
-    compute_prior_logit,
-)
+from gradmesh.training.objective import compute_log_loss, compute_prior_logit
 
 
 class LogisticTrainer(BuiltInTrainer):

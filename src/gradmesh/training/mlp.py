@@ -11,10 +11,7 @@ from gradmesh.kernels.steps import apply_relu, backpropagate_relu, embed_inputs
 from gradmesh.training.built_in import BuiltInTrainer, Tensors
 from gradmesh.training.config import ModelConfig
 from gradmesh.training.layout import TensorSpec
-from gradmesh.training.objective import (
-    compute_log_loss,
-    compute_prior_logit,
-)
+from gradmesh.training.objective import compute_log_loss, compute_prior_logit
 
 
 class MlpTrainer(BuiltInTrainer):

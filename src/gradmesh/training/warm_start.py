@@ -13,12 +13,7 @@ from msgspec.structs import replace
 from gradmesh.arrays import FloatVector
 from gradmesh.data.batch import Batch
 from gradmesh.data.encoding import FeatureEncoding
-from gradmesh.data.encoding_inheritance import (
-    NEW_INPUT,
-    Indices,
-    InputSources,
-    find_input_sources,
-)
+from gradmesh.data.encoding_inheritance import NEW_INPUT, Indices, InputSources, find_input_sources
 from gradmesh.errors import InputError
 from gradmesh.training.config import ModelConfig
 from gradmesh.training.factory import create_trainer

@@ -10,12 +10,7 @@ from hudi import HudiTable
 from gradmesh.data.tables import records
 from gradmesh.data.tables.snapshot import Snapshot, TableEntry
 from gradmesh.errors import InputError
-from gradmesh.paths import (
-    expand_glob,
-    list_children,
-    path_exists,
-    walk_directory,
-)
+from gradmesh.paths import expand_glob, list_children, path_exists, walk_directory
 
 # Base files end in their instant, and Hudi reserves this one.
 _SKELETON_SUFFIX = "_00000000000001.parquet"

@@ -8,9 +8,7 @@ import msgspec
 
 from gradmesh.data.tables.snapshot import Snapshot, TableEntry
 from gradmesh.errors import InputError
-from gradmesh.paths import (
-    walk_directory,
-)
+from gradmesh.paths import walk_directory
 
 _LOG_NAME = re.compile(r"[0-9]+(\.compact)?")
 
