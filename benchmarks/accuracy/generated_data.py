@@ -24,6 +24,7 @@ from gradmesh.arrays import FloatVector
 from gradmesh.client.run_directory import RunDirectory
 from gradmesh.client.states import read_durable_state
 from gradmesh.data.batch import Batch
+from gradmesh.data.reader import read_all
 from gradmesh.data.synthetic import generate_dataset
 from gradmesh.provisioning.manifest import Manifest
 from gradmesh.provisioning.preflight import JobPlan, check_job
@@ -32,7 +33,6 @@ from gradmesh.simulation.simulator import Simulator
 from gradmesh.training.central import train_centrally
 from gradmesh.training.scoring import evaluate_parameters
 from gradmesh.worker.job_worker import create_checked_trainer, create_sampler, create_worker_learner
-from tests.data.rows import read_all
 
 HELD_OUT_TOLERANCE = 0.01
 OBJECTIVE_TOLERANCE = 0.001

@@ -12,10 +12,10 @@ import torch
 from threadpoolctl import threadpool_limits
 
 from gradmesh.data.batch import Batch
+from gradmesh.data.reader import read_all
 from gradmesh.job import load_job
 from gradmesh.provisioning.preflight import check_job
 from gradmesh.training.model_file import load_model
-from tests.data.rows import read_all
 
 
 class Task(NamedTuple):

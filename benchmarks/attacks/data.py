@@ -13,10 +13,10 @@ import pyarrow.parquet as pq
 
 from benchmarks.accuracy import long_task_data
 from gradmesh.data.batch import Batch
+from gradmesh.data.reader import read_all
 from gradmesh.data.transactions import TransactionModel
 from gradmesh.provisioning.manifest import Manifest
 from gradmesh.provisioning.preflight import check_job
-from tests.data.rows import read_all
 
 LONG_TASK = "long"
 LONG_TASK_ROUNDS = 256

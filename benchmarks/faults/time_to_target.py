@@ -21,9 +21,9 @@ from threadpoolctl import threadpool_limits
 
 import gradmesh
 from benchmarks.accuracy.long_task_data import SITE_COUNT, write_long_task
+from gradmesh.data.reader import read_all
 from gradmesh.launcher.launcher import LaunchListener
 from gradmesh.training.model_file import load_model
-from tests.data.rows import read_all
 
 ROW_COUNT = 2048 * 128
 EXPORTER_COUNT = 6

@@ -5,10 +5,10 @@ from functools import partial
 import numpy as np
 import pytest
 
+from gradmesh.data.reader import read_all
 from gradmesh.data.row_cache import pack_rows
 from gradmesh.kernels.hashing import generate_integers
 from gradmesh.migration.validation_rows import StoredSplit
-from tests.data.rows import read_all
 from tests.data.splits import ENCODING, apply_change, open_worker, read_rows, write_rows
 
 STORED_ROWS = set(range(0, 2000, 10))

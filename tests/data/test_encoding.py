@@ -9,9 +9,9 @@ import xxhash
 
 from gradmesh.data.config import DataConfig
 from gradmesh.data.encoding import CategoricalFeature, FeatureEncoding
+from gradmesh.data.reader import read_all
 from gradmesh.data.statistics import ShardStatistics, compute_statistics
 from gradmesh.errors import InputError
-from tests.data.rows import read_all
 
 
 @pytest.fixture

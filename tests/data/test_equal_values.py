@@ -16,9 +16,9 @@ import xxhash
 from gradmesh.data.config import DataConfig
 from gradmesh.data.encoding import CategoricalFeature, FeatureEncoding
 from gradmesh.data.merged_statistics import merge_frequencies, merge_statistics
+from gradmesh.data.reader import read_all
 from gradmesh.data.statistics import compute_statistics
 from gradmesh.errors import InputError
-from tests.data.rows import read_all
 
 VALUE_COUNT = 12
 TEXT_TYPES = [pa.string(), pa.large_string(), pa.string_view()]

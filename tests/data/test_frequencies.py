@@ -7,8 +7,8 @@ import pytest
 from gradmesh.data.config import DataConfig
 from gradmesh.data.frequencies import KeyCounts
 from gradmesh.data.merged_statistics import merge_frequencies, merge_statistics
+from gradmesh.data.reader import read_all
 from gradmesh.data.statistics import compute_statistics
-from tests.data.rows import read_all
 
 
 def write_shards(directory, row_counts):

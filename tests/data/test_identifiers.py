@@ -7,9 +7,9 @@ import pytest
 
 from gradmesh.data.config import DataConfig
 from gradmesh.data.merged_statistics import merge_statistics
+from gradmesh.data.reader import read_all
 from gradmesh.data.statistics import compute_statistics
 from gradmesh.errors import InputError
-from tests.data.rows import read_all
 
 CARD_NUMBERS = [4_000_001_234_000_000 + 7919 * index for index in range(20)]
 KEY_NAMES = (

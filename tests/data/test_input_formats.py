@@ -8,9 +8,8 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from gradmesh.data.reader import iterate_batches, iterate_batches_with_copies
+from gradmesh.data.reader import iterate_batches, iterate_batches_with_copies, read_all
 from gradmesh.errors import InputError
-from tests.data.rows import read_all
 
 CLEAN = """amount,shop,time,label
 1.5,north,2024-01-31T13:45:00Z,0

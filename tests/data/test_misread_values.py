@@ -8,14 +8,13 @@ from msgspec.structs import replace
 
 from gradmesh.data.config import DataConfig
 from gradmesh.data.merged_statistics import merge_statistics
-from gradmesh.data.reader import iterate_batches_with_copies
+from gradmesh.data.reader import iterate_batches_with_copies, read_all
 from gradmesh.data.statistics import compute_statistics
 from gradmesh.errors import InputError
 from gradmesh.provisioning.shard_identity import describe_duplicate_shards
 from gradmesh.training.evaluation import _create_evaluation
 from gradmesh.training.metrics import ScoreHistogram
 from gradmesh.training.score_file import write_scores
-from tests.data.rows import read_all
 from tests.data.test_growing_shard import ENCODING
 
 CONFIG = DataConfig(shards="*")

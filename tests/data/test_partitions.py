@@ -5,8 +5,9 @@ import pyarrow as pa
 import pyarrow.dataset as ds
 import pytest
 
+from gradmesh.data.reader import read_all
 from gradmesh.data.sampler import ShardSampler
-from tests.data.rows import iterate_rows, read_all, read_column
+from tests.data.rows import iterate_rows, read_column
 
 TABLE = pa.table(
     {

@@ -5,10 +5,10 @@ import numpy as np
 import pytest
 
 from gradmesh.data.config import DataConfig
+from gradmesh.data.reader import read_all
 from gradmesh.data.shards import find_shards
 from gradmesh.data.synthetic import generate_dataset
 from gradmesh.errors import InputError
-from tests.data.rows import read_all
 
 
 @pytest.fixture

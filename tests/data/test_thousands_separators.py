@@ -4,8 +4,8 @@ import msgspec
 import numpy as np
 import pytest
 
+from gradmesh.data.reader import read_all
 from gradmesh.errors import InputError
-from tests.data.rows import read_all
 
 KEYS = [742, 5411, 5812, 15400, 1234567]
 

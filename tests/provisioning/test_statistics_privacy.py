@@ -3,10 +3,10 @@
 import numpy as np
 import pytest
 
+from gradmesh.data.reader import read_all
 from gradmesh.errors import InputError
 from gradmesh.provisioning.preflight import check_job
 from gradmesh.provisioning.statistics_file import write_statistics
-from tests.data.rows import read_all
 
 SECRETS = ("first secret of a job", "second secret of a job")
 

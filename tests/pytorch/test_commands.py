@@ -12,6 +12,7 @@ import torch
 from examples.fraud_model import FraudModel
 from gradmesh import encode_file
 from gradmesh.client.export import export_model
+from gradmesh.data.reader import read_all
 from gradmesh.data.synthetic import generate_dataset
 from gradmesh.pytorch import TorchTrainer, load_module
 from gradmesh.simulation.job_simulation import simulate_job
@@ -19,7 +20,6 @@ from gradmesh.training.config import ModelConfig
 from gradmesh.training.evaluation import evaluate_files
 from gradmesh.training.model_file import load_model
 from gradmesh.training.scoring import predict_file
-from tests.data.rows import read_all
 from tests.pytorch.models import MixedModule
 
 REPOSITORY = Path(__file__).parents[2]

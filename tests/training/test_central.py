@@ -1,5 +1,4 @@
 import numpy as np
-import pytest
 from sklearn.linear_model import LogisticRegression
 
 from gradmesh.training.central import train_centrally
@@ -8,21 +7,18 @@ from gradmesh.training.factory import create_trainer
 from tests.training.problems import FullBatchSource, create_batch, create_encoding
 
 
-@pytest.mark.parametrize("objective_weights", [None, [0.5, 0.5, 3.0, 0.25, 0.75]])
-def test_central_training_reaches_the_optimum_of_scikit_learn(objective_weights):
+def test_central_training_reaches_the_optimum_of_scikit_learn():
     encoding, l2 = create_encoding(), 0.01
     shards = [(50, 0.1), (50, 0.6), (50, 0.3), (400, 0.0), (0, 0.0)]
     batches = [create_batch(encoding, *shard, seed) for seed, shard in enumerate(shards)]
     trainer = create_trainer(ModelConfig(l2=l2), encoding)
     sources = [FullBatchSource(batch) for batch in batches]
-    parameters = train_centrally(trainer, sources, TrainingConfig(rounds=1), objective_weights)
+    parameters = train_centrally(trainer, sources, TrainingConfig(rounds=1))
 
     one_hot = np.eye(encoding.bucket_count)
     features = [np.hstack([b.numeric, one_hot[b.categorical].sum(axis=1)]) for b in batches]
     row_counts = [row_count for row_count, _ in shards]
-    weights = np.repeat(objective_weights or [1] * 5, row_counts) / np.repeat(
-        row_counts, row_counts
-    )
+    weights = 1 / np.repeat(row_counts, row_counts)
     expected = LogisticRegression(C=1 / l2, tol=1e-10, max_iter=1000).fit(
         np.vstack(features), np.concatenate([b.labels for b in batches]), weights / weights.sum()
     )

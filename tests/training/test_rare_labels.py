@@ -5,6 +5,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
+from gradmesh.data.reader import read_all
 from gradmesh.data.row_cache import pack_rows, unpack_rows
 from gradmesh.optimizers import Optimizer
 from gradmesh.protocol import GradientTask, Step
@@ -13,7 +14,6 @@ from gradmesh.training.config import TrainingConfig
 from gradmesh.training.defaults import resolve_gradient_floor, resolve_local_steps
 from gradmesh.training.layout import ParameterLayout, TensorSpec
 from gradmesh.worker.job_worker import create_checked_trainer, create_sampler, create_worker_learner
-from tests.data.rows import read_all
 from tests.optimizers.steps import create_config
 
 ROW_COUNT, GROUP_COUNT, GROUP_ROW_COUNT, GROUP_POSITIVE_COUNT = 1_000_000, 6, 1000, 4

@@ -5,10 +5,10 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
+from gradmesh.data.reader import read_all
 from gradmesh.protocol import LearnerState, Step
 from gradmesh.provisioning.preflight import check_job
 from gradmesh.worker.job_worker import create_checked_trainer, create_worker_learner
-from tests.data.rows import read_all
 
 
 def create_manifest(directory, kind, key_count):

@@ -9,12 +9,12 @@ import pyarrow.parquet as pq
 import pytest
 
 import gradmesh
+from gradmesh.data.reader import read_all
 from gradmesh.provisioning.kit import load_kit
 from gradmesh.provisioning.preflight import check_job
 from gradmesh.training.factory import create_trainer
 from gradmesh.training.model_file import load_model, save_model
 from gradmesh.worker.job_worker import create_initial_model
-from tests.data.rows import read_all
 from tests.launcher.test_changed_runs import list_shards
 from tests.workspace import TRAIN
 

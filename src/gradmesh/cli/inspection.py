@@ -11,7 +11,7 @@ from gradmesh.cli.parameters import IsJson, RunOrKit
 
 app = typer.Typer()
 
-_NO_VERSION_NOTE = "  no round is complete yet; `gradmesh status` shows what the job waits for"
+_NO_ROUND_NOTE = "  no round is complete yet; `gradmesh status` shows what the job waits for"
 
 
 @app.command("status")
@@ -84,5 +84,5 @@ def run_audit_command(
         output.print_audit(report)
         output.print_rejected_files(report.rejected_files, indent="  ")
         if report.mode == "online" and report.verdict == "incomplete" and not report.snapshot_index:
-            print(_NO_VERSION_NOTE)
+            print(_NO_ROUND_NOTE)
     output.exit_with_verdict(report)

@@ -309,7 +309,7 @@ def print_layout(layout: "TreeLayout", worker_count: int) -> None:
         print(f"training continues without any {layout.tolerated_absences} of the workers{scope}")
     if layout.tolerated_attackers:
         print(
-            f"tolerated attackers: {layout.tolerated_attackers}; each version needs the signatures "
+            f"tolerated attackers: {layout.tolerated_attackers}; each entry needs the signatures "
             f"of {layout.signature_count} roots"
         )
     else:

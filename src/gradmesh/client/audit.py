@@ -138,7 +138,7 @@ def _select_audited_view(cluster: Cluster, answers: Sequence[Answer]) -> WorkerS
     status = select_corroborated(statuses, _rank_verdict, cluster)
     if status.audit.verdict == "failed":
         return status
-    # A cut-off worker still has the verdict and the weights of an outdated version.
+    # A cut-off worker still has the verdict and the weights of an outdated entry.
     return select_view([s for s in statuses if s.audit.verdict != "failed"], cluster)
 
 

@@ -34,7 +34,7 @@ def plan_removal(cluster: Cluster, indexes: set[int], *, is_revocation: bool) ->
         raise InputError(
             f"cannot remove {describe_workers(blocking)}: each may have published rounds, or a "
             "final model, that no remaining member has. Start each and the other members, and "
-            "repeat this command. If that state is lost, start the others and first give up those "
+            "repeat this command. If that state is lost, start the others and first discard those "
             f"rounds with `gradmesh members waive KITS {' '.join(map(str, blocking))}`"
         )
     return tuple(sorted((required if has_copy else set()) | waived & indexes))

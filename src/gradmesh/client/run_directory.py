@@ -3,7 +3,7 @@
 import hashlib
 import os
 from dataclasses import dataclass
-from functools import cached_property
+from functools import cached_property, partial
 from pathlib import Path
 from typing import Any, Literal
 
@@ -12,8 +12,9 @@ from msgspec import Struct
 
 from gradmesh.client.process_table import ProcessTable
 from gradmesh.data.shards import list_files
+from gradmesh.data.tables.snapshot import find_table
 from gradmesh.errors import InputError, translate_os_errors
-from gradmesh.paths import is_directory, path_exists, resolve_directories
+from gradmesh.paths import is_directory, is_regular_file, path_exists, resolve_directories
 from gradmesh.provisioning.kit import MANIFEST_FILE_NAME
 from gradmesh.storage.files import create_directory, sync_directory, write_atomically
 from gradmesh.worker.model_output import MODEL_FILE_NAME
@@ -61,6 +62,44 @@ class RunRecord(Struct, frozen=True, kw_only=True):
     job_document: dict[str, Any] = {}
     shards: list[str]
     files: dict[str, FileFingerprint]
+
+
+def get_relative_name(job_path: Path, path: Path) -> str:
+    # The text of an `ObjectPath` is a URL, which `Path` would not preserve.
+    directory, path = job_path.parent, Path(*path.parts)
+    return str(path.relative_to(directory) if path.is_relative_to(directory) else path)
+
+
+def create_run_record(
+    job_path: Path,
+    document: dict[str, Any],
+    shards: list[Path],
+    known_files: dict[str, FileFingerprint],
+) -> RunRecord:
+    """Describe `shards`. A file whose size and modification time are known is not read again.
+
+    Files that a directory shard has gained are left out: its worker validates them. Those that a
+    table's log has removed, as in a compaction, keep their fingerprints.
+    """
+    directory, get_name = job_path.parent, partial(get_relative_name, job_path)
+    files = {
+        get_name(file): fingerprint_file(file, known_files.get(get_name(file)))
+        for shard in shards
+        for file in list_compared_files(shard, document)
+        if not known_files or file == shard or get_name(file) in known_files
+    }
+    removed_names = known_files.keys() - files.keys()
+    files |= {name: known_files[name] for name in removed_names if find_table(directory / name)}
+    # A listing has only one name of a linked file, which need not be the known one.
+    files |= {
+        name: fingerprint_file(path, known_files[name])
+        for name in known_files.keys() - files.keys()
+        if is_regular_file(path := directory / name) and not set(path.parents).isdisjoint(shards)
+    }
+    names = [get_name(shard) for shard in shards]
+    return RunRecord(
+        job_directory=os.path.realpath(directory), job_document=document, shards=names, files=files
+    )
 
 
 @dataclass(frozen=True)

@@ -49,7 +49,7 @@ def _measure_weights(manifest_directory: Path, state: StoredState | None) -> App
     membership = read_membership(manifest_directory, state.hard_state.amendments)
     applied = summarize_weights(ledger, membership).applied_weights
     weights = {i: weight * membership.objective_weights[i] for i, weight in applied.items()}
-    # A version that early stopping has returned to has only the rounds until then.
+    # A model that early stopping has returned to has only the rounds until then.
     round_count = min(
         ledger.round - ledger.skipped_rounds, ledger.model.step_count + ledger.extension_rounds
     )

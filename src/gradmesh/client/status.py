@@ -188,7 +188,7 @@ def _add_published_rounds(
 def _merge_recovering_states(
     workers: dict[int, WorkerSummary], statuses: Sequence[WorkerStatus]
 ) -> None:
-    """Versions list a restarted worker before it has caught up, which only that worker knows."""
+    """Entries list a restarted worker before it has caught up, which only that worker knows."""
     for status in statuses:
         worker = workers.get(status.index)
         if worker and (worker.state, status.state) == ("training", "recovering"):

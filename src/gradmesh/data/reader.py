@@ -8,7 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from gradmesh.data import keys, values
-from gradmesh.data.batch import Batch
+from gradmesh.data.batch import Batch, concatenate_batches
 from gradmesh.data.columns import Column, ColumnSelection
 from gradmesh.data.config import DataConfig, normalize_name
 from gradmesh.data.data_file import DataFile
@@ -22,6 +22,11 @@ def iterate_batches(path: Path, encoding: FeatureEncoding) -> Iterator[Batch]:
     """Yield the labelled rows of the file or directory `path` in order, in non-empty batches."""
     chunks = _read_path(path, list_columns(encoding))
     return read_ahead(encode_training_chunk(chunk, encoding) for chunk in chunks)
+
+
+def read_all(path: Path, encoding: FeatureEncoding) -> Batch:
+    """Return all rows of `path`, which must fit in memory."""
+    return concatenate_batches([_allocate_batch(encoding, 0), *iterate_batches(path, encoding)])
 
 
 def encode_file(
@@ -105,18 +110,22 @@ def encode_training_chunk(
 
 
 def _encode_features(chunk: dict[str, Column], encoding: FeatureEncoding) -> Batch:
-    row_count, offsets = len(next(iter(chunk.values())).values), encoding.list_bucket_offsets()
-    batch = Batch(
-        np.empty((row_count, encoding.numeric_count), np.float32),
-        np.empty((row_count, encoding.categorical_count), np.int32),
-        np.empty(0, np.float32),
-    )
+    batch = _allocate_batch(encoding, len(next(iter(chunk.values())).values))
     for index, inputs in enumerate(_encode_numeric_inputs(chunk, encoding)):
         batch.numeric[:, index] = inputs
+    offsets = encoding.list_bucket_offsets()
     for index, feature in enumerate(encoding.categorical_features):
         buckets = keys.encode_keys(chunk[feature.name], feature, encoding.format_version)
         batch.categorical[:, index] = buckets + offsets[index]
     return batch
+
+
+def _allocate_batch(encoding: FeatureEncoding, row_count: int) -> Batch:
+    return Batch(
+        np.empty((row_count, encoding.numeric_count), np.float32),
+        np.empty((row_count, encoding.categorical_count), np.int32),
+        np.empty(0, np.float32),
+    )
 
 
 def _encode_numeric_inputs(

@@ -90,7 +90,7 @@ class ValidationStore:
     def report_unknown_roles(self, cause: str) -> None:
         message = (
             f"{cause}, so this worker reports no validation loss. If no worker reports one, the "
-            "job returns its last version, which may overfit. Set data.id_column in a new job."
+            "job returns its last model, which may overfit. Set data.id_column in a new job."
         )
         self.write_event("validation_disabled", message, logging.WARNING)
 

@@ -141,7 +141,7 @@ def _create_cluster_metrics(status: WorkerStatus) -> Iterator[Metric]:
     reasons = {(name,): name == term.wait_reason for name in get_args(WaitReason)}
     yield _create_gauge("wait_reason", "1 for the reason why the job waits.", ["reason"], reasons)
     for name, description, value in (
-        ("audit_snapshot_index", "The latest audited version.", audit.snapshot_index),
+        ("audit_snapshot_index", "The latest audited entry.", audit.snapshot_index),
         ("audit_relative_error", "The error of the tracker sum.", audit.relative_error),
         ("leader", "The index of the worker that leads the term.", term.leader),
     ):

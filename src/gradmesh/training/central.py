@@ -26,17 +26,13 @@ _MIN_MAGNITUDE = 1e-12
 
 
 def train_centrally(
-    trainer: Trainer,
-    batch_sources: Sequence[BatchSource],
-    training_config: TrainingConfig,
-    objective_weights: Sequence[float] | None = None,
+    trainer: Trainer, batch_sources: Sequence[BatchSource], training_config: TrainingConfig
 ) -> FloatVector:
-    """Minimize the weighted mean over `batch_sources` of the mean loss, plus the regularizer.
+    """Minimize the mean over `batch_sources` of the mean loss, plus the regularizer.
 
     This is synchronous data-parallel Adam, whatever the job's optimizer. Each step averages one
     minibatch from every source, and it reads at least as many as a worker of the job.
     """
-    weights = [1.0] * len(batch_sources) if objective_weights is None else objective_weights
     step_count = max(
         training_config.horizon_rounds * training_config.min_local_steps, _MINIMUM_STEP_COUNT
     )
@@ -51,15 +47,10 @@ def train_centrally(
     for step_index in range(step_count):
         batches = (source.read_batch(step_index) for source in batch_sources)
         direction = np.zeros_like(parameters)
-        for batch, weight in _merge_batches(zip(batches, weights, strict=True)):
-            direction += weight / len(weights) * trainer.compute_gradient(parameters, batch)[1]
-        _apply_adam(
-            parameters,
-            moments,
-            direction,
-            compute_learning_rate(config, step_index),
-            step_index + 1,
-        )
+        for batch, count in _merge_batches(batches):
+            direction += count / len(batch_sources) * trainer.compute_gradient(parameters, batch)[1]
+        rate = compute_learning_rate(config, step_index)
+        _apply_adam(parameters, moments, direction, rate, step_index + 1)
     if not np.isfinite(parameters).all():
         raise DivergenceError("central training diverged; lower training.learning_rate")
     return parameters
@@ -81,14 +72,14 @@ def _apply_adam(
     parameters[np.abs(parameters) < _MIN_MAGNITUDE] = 0
 
 
-def _merge_batches(batches: Iterable[tuple[Batch, float]]) -> Iterator[tuple[Batch, float]]:
-    """Concatenate batches of equal size and weight, which preserves the weighted sum of means."""
-    groups: defaultdict[tuple[int, float], list[Batch]] = defaultdict(list)
-    for batch, weight in batches:
+def _merge_batches(batches: Iterable[Batch]) -> Iterator[tuple[Batch, int]]:
+    """Concatenate batches of equal size, and yield each result with its number of parts."""
+    groups: defaultdict[int, list[Batch]] = defaultdict(list)
+    for batch in batches:
         if len(batch.labels):
-            groups[len(batch.labels), weight].append(batch)
-    for (row_count, weight), group in groups.items():
+            groups[len(batch.labels)].append(batch)
+    for row_count, group in groups.items():
         part_size = max(1, _MAXIMUM_MERGED_ROW_COUNT // row_count)
         for start in range(0, len(group), part_size):
             part = group[start : start + part_size]
-            yield concatenate_batches(part), weight * len(part)
+            yield concatenate_batches(part), len(part)

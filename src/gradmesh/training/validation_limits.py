@@ -19,8 +19,8 @@ _MIN_SAMPLE_ROW_COUNT = 1 << 16
 _MAX_SAMPLE_ROW_COUNT = 1 << 21
 # A model's summed log loss beats the true model's by this with a probability below exp(-4).
 _MIN_LOG_LIKELIHOOD_RATIO = 4.0
-# A convex model's last version is the objective's optimum, so it takes evidence that also holds for
-# the best of 100 versions.
+# A convex job's last model is the objective's optimum, so it takes evidence that also holds for
+# the best of 100 models.
 _CONVEX_LOG_LIKELIHOOD_RATIO = 8.0
 # On few rows a model can overfit by more than they prove. This is a part of the label entropy.
 _MAX_TOLERANCE = 0.01
