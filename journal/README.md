@@ -102,6 +102,7 @@ Begin with [that decision](replicated-log.md).
 - [Continuous jobs: the average, the penalty, absences and the export](continuous-jobs.md)
 - [Settings change by amendment](changed-settings.md)
 - [Quality while a job runs](live-quality.md)
+- [What can be deleted outside the core](source-size.md)
 
 ## Checks and measurements
 

@@ -76,6 +76,7 @@ A name omits `test_`. The columns count deleted mechanisms, replacements, ports 
 | Change | Verdict |
 |---|---|
 | The validation of 8 s, the nearly dead link, the pace below 0.4 s, absences before an upgrade, naming under churn | Weaker. The strict forms are back, as above |
+| Central training with unequal weights | Removed with the parameter `objective_weights`, which only this case passed. The case with equal weights still compares with scikit-learn |
 | Two killed co-signers | As strict, but an expected failure without a known issue. It has one now |
 | Naming in `process_chaos` | Weaker: it asks the ledger for the excuse. A strict run on real processes would be flaky, so `test_returned_workers.py` has the same schedule on the ledger |
 | A leader that omits workers; the audited weight after a departure at 99% | Weakened, although the strict forms pass. Both are restored |

@@ -5,7 +5,7 @@ for that step. A thread validates new files and loads the next sampler, so train
 them. journal/growing-shards.md compares the alternatives.
 
 The latest file set is always loaded, because the directory may no longer have its rows. It replaces
-the sets of earlier steps after a rollback, and if one of them cannot be loaded exactly.
+the sets of earlier steps after a restore, and if one of them cannot be loaded exactly.
 """
 
 import logging
@@ -61,7 +61,7 @@ class GrowingShard:
         cache_directory: A directory private to this object.
         replay_step_count: The number of steps from the first `read_batch` on that an earlier
             process may have read. No scan changes their files. A step that precedes the
-            latest change by more than this number indicates a rollback.
+            latest change by more than this number indicates a restore.
 
     Attributes:
         rejected_files: The files that are not trained on, or the lasting failure of the scans.
@@ -129,15 +129,11 @@ class GrowingShard:
         if self._replay_steps is None:
             step_count = 0 if self._history.is_empty else self._replay_step_count
             self._replay_steps = range(step_index, step_index + step_count)
-        if self._is_rolled_back() and self._selection and self._selection is self._latest_selection:
+        if self._is_restored() and self._selection and self._selection is self._latest_selection:
             # No selection changes, so this step does not wait for a scan that holds `_lock`.
             self._record_files(self._selection)
             self._selected_steps = self._history.find_unchanged_steps(step_index)
-        if (
-            self._is_change_due()
-            or self._is_rolled_back()
-            or step_index not in self._selected_steps
-        ):
+        if self._is_change_due() or self._is_restored() or step_index not in self._selected_steps:
             with self._lock:
                 self._update_selection()
         assert self._selection is not None
@@ -206,7 +202,7 @@ class GrowingShard:
         is_empty = self._selection is not None and not self.row_count
         return self._next_selection is not None and (is_empty or not is_replay)
 
-    def _is_rolled_back(self) -> bool:
+    def _is_restored(self) -> bool:
         # Before `start_scanning`, the selection of validation rows may read the first steps again.
         first_replay_step = self._history.last_change_step_index - self._replay_step_count
         return self._thread is not None and self._step_index < first_replay_step
@@ -217,11 +213,11 @@ class GrowingShard:
             return
         latest = self._latest_selection or self._load_initial_files()
         self._latest_selection = latest
-        is_history_valid = latest.files == self._history.get_files() and not self._is_rolled_back()
+        is_history_valid = latest.files == self._history.get_files() and not self._is_restored()
         selection = self._load_step_files(latest) if is_history_valid else None
         if selection:
             self._select_files(selection, latest)
-        # The job rolls back over steps without rows, so their replay would repeat that rollback.
+        # The job repairs steps without rows, so replaying them without rows would repair nothing.
         if not selection or (latest.sampler.row_count and not selection.sampler.row_count):
             self._select_latest_files(latest)
 
