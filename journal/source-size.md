@@ -3,13 +3,13 @@
 **Problem.** `src/` had 52,873 lines of Python at da4a91d4, and the goal was the 43,903 of 5882aca. About 20,000 of them are in `data/`, `client/`, `cli/`,
 `provisioning/`, `monitoring/`, `launcher/` and `training/` without its PyTorch part. They were to shrink with unchanged documented behavior, results and speed.
 
-**Result.** The goal is missed. A reading of all those files gave 183 lines, and half of that is formatting. The growth since 5882aca is documented features.
+**Result.** The goal is missed. A reading of all those files gave 179 lines, and half of that is formatting. The growth since 5882aca is documented features.
 
 ## Searches
 
 | Search | Found |
 |---|---|
-| Vulture, and a search with mypy's types for unread members and parameters with one value, over all of `src/` | Four unused functions, one field, three exports, three parameters |
+| Vulture, and a search with mypy's types for unread members and parameters with one value, over all of `src/` | Four unused functions, one field, three exports, two parameters |
 | Line coverage of `data/` by `tests/data` | No unused mechanism. The missed lines run in child processes, under other test directories, or after an error |
 | Repeated runs of four or more lines | Imports and signatures, and the weights of an audit report |
 | Functions that only forward their arguments, and have one caller | None worth inlining |
@@ -22,8 +22,9 @@ Net lines in `src/`, from `git show --shortstat`.
 |---|---|---|
 | Unused names and cycles | -10 | The names above. `load_module` moved to `pytorch/`, which ends the cycle in `training/`. The new contract then found a cycle in `data/`, which `parquet_row_groups.py` ends |
 | Logic written twice | -95 | One view of a stopped run in place of three readers of its log. One list of amendment records. One manifest for built-in and external jobs. One source of a task's minibatches in place of two. One definition each of bucket offsets, numeric inputs, boolean aliases and codecs. No wrapper for the fault clock. This includes the split of `statistics.py`, and of the 100-line `check_job` |
-| Trailing commas in short imports | -94 | Formatting only |
-| One job for each file | +16 | `run_comparison.py`. Central training lost its weights. `read_all` returned, because benchmarks use it |
+| Trailing commas in short imports | -86 | Formatting only |
+| One job for each file | +16 | `run_comparison.py`. Central training lost its weights. `read_all`, which the second commit had moved to the tests, returned because benchmarks use it |
+| Vocabulary | -4 | "Restore" for "rollback". The earlier commits have "entry" for "version", and "attacker" for "liar" |
 
 `factory.py` and `onnx_file.py` still import `training.pytorch` inside a function, because PyTorch is optional. That package imports neither, also indirectly.
 
