@@ -61,6 +61,25 @@ That run never lost the worker, so only a simulated test shows the request at wo
 - A link of 367 kbit/s, a third of a worker's mean throughput on an idle machine, keeps its worker. At 114 kbit/s the worker was named. One vector takes 0.4 s there, probes time out behind it,
   and the search for another parent fills the link with TLS handshakes. Timeouts that follow a link's measured round trip would be the next thing to try.
 
+## Four regressions from 0.5.0
+
+Each lost a worker, or stopped a job, in a simulated test that 0.5.0 passed.
+
+| Case | Cause | Change |
+|---|---|---|
+| Two workers of 20 slow from 2 s to 13 s a gradient | A gradient counted as hung at three times its usual duration. With that fixed, the workers deposed the leader as soon as only one of the two was missing | Eight times. A leader that names any slow worker gets more time; the old condition of more than `f` names stopped no liar |
+| A first gradient of 35 s after a restart | The repair waited one start timeout, however far the worker had come | Work of unknown duration gets two, if the worker is connected |
+| One validation of 20 takes 8 s | I had taken it for a hang. It was the deadline for the last `f`, which assumes that a late total is still usable | A validation round waits up to the start timeout for workers that are not known to be slow |
+| A link of 1,000 s a vector, below 20 workers | Arriving bytes counted as progress without a limit | The worker times its own transfers, and lags while they exceed two start timeouts |
+
+The third is a trade-off: an attacker can now lengthen every validation to 20 s, and `status` names it meanwhile. The other design, in which a later round uses a late validation,
+would have to keep every candidate checkpoint until all have reported.
+
+For the fourth, a limit at the leader was rejected on paper. Its backoff would have to survive terms, and would still stall one round in 64 for 40 s.
+The first timer counted every acknowledged push. A lagging worker also pushes votes without a vector, which arrive at once, so the job waited again in each term.
+
+I did not find one deadline that replaces the table of cases.
+
 ## The standard fault mix
 
 It cost 1.27 times, and the median round rose from 0.61 to 0.77 s. I expected packet loss or rerouting, which cost 1.02 and 0.97 by themselves. The cause was the slow tenth:

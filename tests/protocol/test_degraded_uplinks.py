@@ -68,7 +68,7 @@ def test_a_leader_whose_uplink_degrades_during_a_transfer_is_replaced(worker_cou
 
 def test_a_small_job_names_a_degraded_uplink_and_keeps_its_worker():
     simulator = start_job(5, [FAULTY_INDEX], rounds=300)
-    for vector_seconds in (50.0, 6.0):
+    for vector_seconds in (35.0, 6.0):
         simulator.limit_uplink(FAULTY_INDEX, vector_seconds)
         assert count_rounds(simulator, 60) >= 60 // (vector_seconds + 1)
         assert simulator.workers[0].get_status().term.slow_workers == (FAULTY_INDEX,)

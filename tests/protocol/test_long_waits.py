@@ -39,7 +39,6 @@ def test_a_worker_that_never_pushes_is_not_awaited_at_the_end():
     assert_equal_weights(simulator, missing=[5])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it counts as hung")
 @pytest.mark.parametrize("layout", ["worker", "defended_worker"])
 def test_a_worker_whose_first_gradient_after_a_late_restart_is_long_has_its_weight(layout):
     simulator = create_job(layout, 40, {"reroute_rounds": 10}, round_trip_seconds=0.1)
@@ -105,7 +104,6 @@ def test_a_pause_that_recurs_at_one_position_costs_no_weight():
     assert get_final_state(simulator).ledger.extension_rounds < 300
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it counts as lagging")
 @pytest.mark.parametrize("site_sizes", [[20], [15, 15]], ids=str)
 def test_a_validation_of_eight_seconds_is_compared_in_a_defended_job(site_sizes):
     stopping_waits.test_the_loss_of_a_long_validation_is_compared(site_sizes, 8)

@@ -17,15 +17,11 @@ from tests.protocol.cluster import (
 from tests.protocol.test_bridged_sites import create_bridged_job
 from tests.protocol.test_slow_links import create_job
 
-AWAITS_EVERY_WORKER = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="below 20 members, a round waits for each"
-)
 LENGTHENS_ROUNDS = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="rounds of up to 0.4 s count as timely"
 )
 
 
-@AWAITS_EVERY_WORKER
 def test_a_nearly_dead_link_stops_the_others_only_briefly():
     simulator = create_job("worker", 100_000)
     run_to_position(simulator, 25)
@@ -34,7 +30,6 @@ def test_a_nearly_dead_link_stops_the_others_only_briefly():
     run_until(simulator, lambda: worker.get_position() >= 500, 60 - simulator.queue.now)
 
 
-@AWAITS_EVERY_WORKER
 def test_a_degraded_uplink_stalls_the_other_workers_at_most_once():
     simulator = uplinks.start_job(5, [uplinks.FAULTY_INDEX])
     simulator.limit_uplink(uplinks.FAULTY_INDEX, 50.0)
@@ -42,7 +37,6 @@ def test_a_degraded_uplink_stalls_the_other_workers_at_most_once():
     assert uplinks.measure_longest_stall(simulator, 100) < 20
 
 
-@AWAITS_EVERY_WORKER
 def test_a_candidate_with_a_degraded_uplink_stalls_the_other_workers_for_a_bounded_time():
     simulator = uplinks.start_job(5)
     simulator.limit_uplink(uplinks.FAULTY_INDEX, 125.0)
@@ -77,7 +71,6 @@ def test_a_slow_leader_of_short_rounds_costs_little_more_than_one_timeout():
     assert simulator.queue.now < routes.TIMEOUT_SECONDS + 40 * routes.ROUND_SECONDS
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="their gradients count as hung")
 def test_two_slow_workers_of_twenty_cause_no_repair():
     faults = [{"kind": "slow", "workers": [3, 11], "speed": 0.15}]
     network = {"reroute_rounds": 10, "start_timeout_seconds": 600}

@@ -50,7 +50,7 @@ def test_a_long_validation_decides_the_result_without_restores(seconds):
     assert not get_final_state(simulator).ledger.extension_rounds
 
 
-@pytest.mark.parametrize(("worker_count", "seconds"), [(6, 60), (20, 8)])
+@pytest.mark.parametrize(("worker_count", "seconds"), [(6, 60), (20, 30)])
 def test_a_validation_that_exceeds_every_wait_counts_or_is_named(worker_count, seconds):
     simulator, models = create_job_with_long_validations(create_topology([worker_count]), seconds)
     simulator.run_until_finished()

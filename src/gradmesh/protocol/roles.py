@@ -156,7 +156,7 @@ class TermRoles:
         elif self._is_current(max(vote.term for _, vote in push.listed_votes)):
             self.inbox.receive_push(push)
 
-    def poll(self, subtree: Subtree, start_deadline: float, now: float) -> None:
+    def poll(self, subtree: Subtree, progressed_at: float, now: float) -> None:
         self.inbox.poll()
         self._inherited_mask *= now < self._dialing_limit
         if self.leader:
@@ -171,7 +171,7 @@ class TermRoles:
                 connected_mask=subtree.connected_mask | self._dialing_mask,
                 silent_mask=subtree.silent_mask | self._deposed_mask,
             )
-            self.leader.poll(subtree, start_deadline, now)
+            self.leader.poll(subtree, progressed_at, now)
         else:
             self.aggregator.poll(subtree, now)
         if self.copy_receivers:

@@ -143,7 +143,7 @@ class RoundKeeper:
             )
             parts.voter.cast_vote(context.term, context.head, contribution, reports)
         parts.voter.release_votes(roles.inbox, now)
-        roles.poll(self.subtree, self.progressed_at + network.start_timeout_seconds, now)
+        roles.poll(self.subtree, self.progressed_at, now)
 
     def _create_context(self) -> RoundContext:
         parts = self._parts

@@ -29,6 +29,8 @@ class Ticker:
         parts.links.mark_due(parts.links.live_links)
         roles.router.continue_search()
         parts.committer.request_sync()
+        if roles.router.parent:
+            parts.training.time_transfers(roles.router.parent, tick_seconds)
         if (own_digests := parts.replica.list_own_digests()) is not None:
             needed = [item.digest for item in self._rounds.follower.list_needed_checkpoints()]
             parts.files.delete_checkpoints(needed + own_digests, now)
@@ -52,7 +54,7 @@ class Ticker:
             self._check_progress(now)
 
     def _check_progress(self, now: float) -> None:
-        parts = self._parts
+        parts, network = self._parts, self._parts.settings.network
         roles, inbox, roster = self._rounds.roles, self._rounds.roles.inbox, parts.election.roster
         if leader := roles.leader:
             # A required worker that runs, but has no path to this leader, may have one to another.
@@ -69,15 +71,15 @@ class Ticker:
         elif arrival := inbox.find_arrival(1 << parts.index, 1):
             # The other workers' gradients may have become as slow as this one's.
             pushed_at = scale_time(inbox, max(arrival.time, parts.contributor.finished_at))
+            pushed_at += inbox.context.plan.needs_validation * network.start_timeout_seconds
             pushed_at = math.inf if parts.contributor.is_computing else pushed_at
             roles.watchdog.check_progress(pushed_at, inbox.context.present_mask, now)
         is_absent = not inbox.context.contributor_mask >> parts.index & 1
         is_absent |= self._rounds.follower.is_fetching_base
-        timeout = parts.settings.network.liveness_timeout_seconds
         parts.rejoin.update_state(
             now,
             is_absent=is_absent and roster.attacker_count > 0 and inbox.context.needs_totals,
-            is_able=parts.training.can_answer_within(timeout),
+            is_able=parts.training.can_answer_within(network.liveness_timeout_seconds),
         )
         roles.watchdog.check_parent(parts.log.head, inbox.context.present_mask, now)
         if parts.waits.is_waiting:

@@ -46,6 +46,7 @@ class Link:
         round_trip_seconds: The time until the latest answered probe had its answer.
         receiving_at: When a part of a large packet last arrived.
         pushed_at: When a push last arrived, of any round.
+        vector_delivered_at: When the peer last acknowledged the latest packet with a vector.
         retry_at: When to probe, to learn whether an unacknowledged packet was lost.
     """
 
@@ -53,12 +54,12 @@ class Link:
         self.peer = peer
         self.is_dialed = is_dialed
         self.heard_at = self.sent_at = self.receiving_at = self.needed_at = -math.inf
-        self.pushed_at = -math.inf
+        self.pushed_at = self.vector_delivered_at = -math.inf
         self.asked_at = self.retry_at = math.inf
         self.retry_seconds = self.round_trip_seconds = 0.0
         self.probe_times: deque[tuple[int, float]] = deque(maxlen=_TIMED_PROBE_COUNT)
         self.needs_probe = self.needs_packet = self.is_needed = False
-        self._sequence = 0
+        self._sequence = self._vector_sequence = 0
         self._sent_head = EntryId()
         self._incarnation: int | None = None
         self._outgoing: list[tuple[Hashable, Message]] = []
@@ -110,7 +111,8 @@ class Link:
         if packet.answered or packet.acknowledged:
             self.asked_at = math.inf
         for sequence in packet.acknowledged:
-            self._unacknowledged.pop(sequence, None)
+            if self._unacknowledged.pop(sequence, None) and sequence == self._vector_sequence:
+                self.vector_delivered_at = now
         has_loss = packet.is_ordered and self.discard_packets(packet.answered)
         if not self._unacknowledged:
             self.retry_at = math.inf
@@ -162,6 +164,8 @@ class Link:
             messages = tuple(message for _, message in group)
             packets.append(Packet(incarnation, self._sequence, head, committed_index, messages))
             packets[-1].is_incidental = not self.is_needed
+            if any(message.vector_bytes for message in messages):
+                self._vector_sequence = self._sequence
             if group:
                 keys = [(slot, self._keys.get(slot)) for slot, _ in group]
                 self._unacknowledged[self._sequence] = keys

@@ -7,7 +7,8 @@ from gradmesh.protocol.wire.settings import NetworkConfig
 # With the default terms, one slow leader cannot move the lower quartile of this many rounds.
 _SAMPLE_COUNT = 128
 _INITIAL_ROUND_SECONDS = 0.02
-_MAX_SLOWDOWN = 3
+# A leader is replaced at no loss, but a worker that counts as hung is absent from steps.
+_MAX_SLOWDOWN, _MAX_WORKER_SLOWDOWN = 3, 8
 # A push and the next entry acknowledge each other, so a link without losses needs no probe.
 _RETRY_ROUNDS, _LOSSY_RETRY_ROUNDS = 2, 0.125
 _MIN_RETRY_SECONDS = 0.002
@@ -34,7 +35,8 @@ class Timeouts:
         """How long a leader may take for an entry once it could have all pushes."""
         if not self._durations:
             return self.network.start_timeout_seconds / 2 + _MAX_SLOWDOWN * self._backoff_seconds
-        return self.compute_stall_seconds(self._backoff_seconds)
+        seconds = _MAX_SLOWDOWN * max(self._backoff_seconds, self.round_seconds)
+        return self.network.liveness_timeout_seconds + seconds
 
     @property
     def retry_seconds(self) -> float:
@@ -46,8 +48,8 @@ class Timeouts:
     def compute_stall_seconds(self, expected_seconds: float | None = 0.0) -> float:
         """Return how long a call may take before it counts as hung. None is an unknown duration."""
         if expected_seconds is None:
-            return self.network.start_timeout_seconds + _MAX_SLOWDOWN * self.round_seconds
-        seconds = _MAX_SLOWDOWN * max(expected_seconds, self.round_seconds)
+            return self.network.work_timeout_seconds + _MAX_SLOWDOWN * self.round_seconds
+        seconds = _MAX_WORKER_SLOWDOWN * max(expected_seconds, self.round_seconds)
         return self.network.liveness_timeout_seconds + seconds
 
     def record_round(self, seconds: float) -> None:

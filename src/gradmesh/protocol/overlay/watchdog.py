@@ -16,7 +16,7 @@ from gradmesh.protocol.wire.settings import NetworkConfig
 _OMISSIONS_PER_LEVEL = 3
 _SPARE_ENTRY_COUNT = 32
 _STRANDED_TICK_COUNT = 12
-# A leader that names more slow workers than it may omit gets this much more time.
+# A leader that names slow workers gets this much more time.
 _STRAGGLER_FACTOR = 3
 # A round is slow beyond this multiple of the expected time, plus a fraction of a link timeout.
 _SLOW_ROUND_FACTOR, _SLOW_ROUND_TIMEOUTS = 1.25, 0.125
@@ -81,8 +81,8 @@ class Watchdog:
         if not (parent and self._election.roster.is_defended):
             return
         if parent.state.wait_reason in ("start", "restart", "recovery"):
-            seconds += self._network.start_timeout_seconds
-        elif decode_mask(parent.state.slow).bit_count() > self._election.roster.attacker_count:
+            seconds += self._network.work_timeout_seconds
+        elif decode_mask(parent.state.slow):
             seconds *= _STRAGGLER_FACTOR
         if now >= max(pushed_at, self._suspected_at) + seconds:
             self._suspected_at = now

@@ -1,5 +1,8 @@
 """Shares the learner between the replica and the contributor, and notices when it lags."""
 
+from collections import deque
+
+from gradmesh.protocol.overlay.links import Link
 from gradmesh.protocol.overlay.routes import Router
 from gradmesh.protocol.overlay.timeouts import Timeouts
 from gradmesh.protocol.progress.job_log import JobLog
@@ -8,6 +11,26 @@ from gradmesh.protocol.reduce.context import RoundContext
 from gradmesh.protocol.reduce.contributor import Contributor, Pace
 from gradmesh.protocol.wire.actions import ActionSink
 from gradmesh.protocol.wire.entries import EntryId
+
+
+class _TransferTimer:
+    """Measures the transfers in one direction, at the resolution of a tick."""
+
+    def __init__(self) -> None:
+        self._ended_at = 0.0
+        self._durations = deque([0.0], maxlen=2)
+
+    @property
+    def seconds(self) -> float:
+        """The duration of the transfer in progress, or of the previous one if that was longer."""
+        return max(self._durations)
+
+    def record_tick(self, ended_at: float, pending_seconds: float) -> None:
+        """`ended_at` is the end of the latest complete transfer."""
+        if ended_at > self._ended_at:
+            self._ended_at = ended_at
+            self._durations.append(0.0)
+        self._durations[-1] += pending_seconds
 
 
 class Training:
@@ -34,6 +57,7 @@ class Training:
         self._validity_key: tuple[int, bool] | None = None
         self._compute_seconds = self._typical_delay_seconds = self._head_at = 0.0
         self._head: EntryId | None = None
+        self._uploads, self._downloads = _TransferTimer(), _TransferTimer()
         self._has_joined = self.is_stalled = self.is_lagging = False
 
     @property
@@ -46,6 +70,13 @@ class Training:
 
     def will_save_checkpoint(self, entry: EntryId) -> bool:
         return not self.is_stalled and self._replica.will_save_checkpoint(entry)
+
+    def time_transfers(self, parent: Link, tick_seconds: float) -> None:
+        """Call it once in each tick."""
+        is_uploading = parent.count_pending_messages("push") > 0
+        self._uploads.record_tick(parent.vector_delivered_at, is_uploading * tick_seconds)
+        is_behind = parent.head.is_newer_than(self._job_log.log.head)
+        self._downloads.record_tick(self._head_at, is_behind * tick_seconds)
 
     def poll(
         self, context: RoundContext, router: Router, now: float, *, is_fetching_base: bool
@@ -70,6 +101,9 @@ class Training:
             min(replica.started_at, job_log.committer.started_at) + stall_seconds(),
             contributor.started_at + stall_seconds(contributor.expected_seconds),
         )
+        if link:
+            transfer_seconds = max(self._uploads.seconds, self._downloads.seconds)
+            self.is_lagging |= transfer_seconds > stall_seconds(None)
         if context.roster.attacker_count:
             backlog = context.head.index - (replica.entry.index if replica.entry else 0)
             self.is_lagging |= is_fetching_base or backlog > MAX_REPLAYED_COUNT

@@ -116,15 +116,15 @@ class Leader:
             mask |= ~self._inbox.answered_mask
         return (mask | subtree.lagging_mask) & subtree.connected_mask
 
-    def poll(self, subtree: Subtree, start_deadline: float, now: float) -> None:
-        """Required workers that may only be starting are awaited until `start_deadline`."""
+    def poll(self, subtree: Subtree, progressed_at: float, now: float) -> None:
+        """`progressed_at` is when the log last got a new head."""
         state = self._inbox.revision + self._links.failure_count, subtree
         if self._closed or (state == self._polled_state and now < self.deadline):
             return
         self._polled_state, self.deadline = state, math.inf
         if self._inbox.context.roster.is_quorum(self._inbox.voted_mask):
             votes = self._inbox.list_votes()
-            self.deadline = self._find_deadline(votes, subtree, start_deadline, now)
+            self.deadline = self._find_deadline(votes, subtree, progressed_at, now)
             if now >= self.deadline:
                 self._close_round(votes, subtree, now)
 
@@ -169,7 +169,7 @@ class Leader:
         return links
 
     def _find_deadline(
-        self, votes: dict[int, Vote], subtree: Subtree, start_deadline: float, now: float
+        self, votes: dict[int, Vote], subtree: Subtree, progressed_at: float, now: float
     ) -> float:
         context, log = self._inbox.context, self._log
         count = count_votes(votes, context.term, log, self._verifier.rosters)
@@ -186,16 +186,26 @@ class Leader:
             absent_mask |= (
                 context.plan.required_mask & create_mask(votes) & ~self._inbox.answered_mask
             )
-        if absent_mask & ~self._inbox.pinned_mask and now < start_deadline:
+        absent_mask &= ~self._inbox.pinned_mask
+        network = context.settings.network
+        running_mask = subtree.connected_mask & ~self.find_slow_workers(subtree, is_waiting=False)
+        is_running = absent_mask & running_mask
+        seconds = network.work_timeout_seconds if is_running else network.start_timeout_seconds
+        if absent_mask and now < progressed_at + seconds:
             self.wait_reason = "start" if self._absent_mask else "restart"
-            return start_deadline
+            return progressed_at + seconds
         self.wait_reason = "gradients"
         if not context.needs_totals:
             return -math.inf if self._needs_no_op(votes) else math.inf
         if not has_enough_totals(context, {i: v.total for i, v in votes.items() if v.total}):
             return math.inf
         self.wait_reason = "stragglers"
-        return self._round_deadline.find_deadline(subtree, now)
+        deadline = self._round_deadline.find_deadline(subtree, now)
+        unanswered_mask = running_mask & context.present_mask & ~self._inbox.answered_mask
+        if context.plan.needs_validation and unanswered_mask:
+            # Its duration depends on the shard, and no later round can use a late validation.
+            return max(deadline, progressed_at + network.start_timeout_seconds)
+        return deadline
 
     def _needs_no_op(self, votes: dict[int, Vote]) -> bool:
         """The last checkpoint must be committed, then certified, and that committed too."""

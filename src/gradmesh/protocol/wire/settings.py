@@ -51,6 +51,11 @@ class NetworkConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
         """The silence that breaks a link of the trees. The other half is for the failover."""
         return self.liveness_timeout_seconds / 2
 
+    @property
+    def work_timeout_seconds(self) -> float:
+        """The limit for a connected worker's work of unknown duration, such as a first gradient."""
+        return 2 * self.start_timeout_seconds
+
 
 class TrackingConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """The [tracking] table of a job."""
