@@ -8,7 +8,7 @@ from msgspec import Struct
 
 from gradmesh.data.data_file import DataFile
 from gradmesh.errors import ReadError, translate_os_errors
-from gradmesh.paths import read_range, suppress_absence
+from gradmesh.paths import suppress_absence
 
 _SAMPLE_FILE_COUNT = 4
 _SAMPLE_BYTES = 1 << 16
@@ -34,18 +34,20 @@ def compute_shard_fingerprint(files: Sequence[DataFile]) -> ShardFingerprint:
             index = max(range(start, stop), key=sizes.__getitem__)
             # The shard's reader reports an I/O error, if it needs the file.
             with suppress(ReadError):
-                digests.append(_compute_digest(files[index], sizes[index]))
-    return tuple(dict.fromkeys(filter(None, digests)))
+                digests += _compute_digests(files[index], [sizes[index]])
+    return tuple(dict.fromkeys(digests))
 
 
 def find_digests(files: Sequence[DataFile], digests: Collection[FileDigest]) -> set[FileDigest]:
     """Return those of `digests` that `files` match. A single file may have been appended to."""
     sizes = {digest.size for digest in digests}
     if len(files) == 1:
-        candidates = [(files[0], size) for size in sizes]
+        file_size = _get_size(files[0])
+        found = _compute_digests(files[0], [size for size in sizes if size <= file_size])
     else:
         candidates = [(file, size) for file in files if (size := _get_size(file)) in sizes]
-    return set(digests).intersection(_compute_digest(file, size) for file, size in candidates)
+        found = [item for file, size in candidates for item in _compute_digests(file, [size])]
+    return set(digests).intersection(found)
 
 
 def compute_overlap(fingerprint: ShardFingerprint, digests: set[FileDigest]) -> float:
@@ -59,10 +61,18 @@ def _get_size(file: DataFile) -> int:
     return 0
 
 
-def _compute_digest(file: DataFile, size: int) -> FileDigest | None:
-    """Return None if `file` is absent, or its permissions forbid reading it."""
-    count = min(size, _SAMPLE_BYTES)
-    with translate_os_errors(file.path), suppress_absence(), suppress(PermissionError):
-        parts = [read_range(file.path, offset, offset + count) for offset in (0, size - count)]
-        return FileDigest(size, xxhash.xxh3_64_hexdigest(b"".join(parts)))
-    return None
+def _compute_digests(file: DataFile, sizes: Sequence[int]) -> list[FileDigest]:
+    """Return none if `file` is absent, or its permissions forbid reading it."""
+    digests = []
+    with (
+        translate_os_errors(file.path),
+        suppress_absence(),
+        suppress(PermissionError),
+        file.path.open("rb") as stream,
+    ):
+        head = stream.read(_SAMPLE_BYTES)
+        for size in sizes:
+            stream.seek(size - (count := min(size, _SAMPLE_BYTES)))
+            sample = head[:count] + stream.read(count)
+            digests.append(FileDigest(size, xxhash.xxh3_64_hexdigest(sample)))
+    return digests

@@ -1,5 +1,6 @@
 """The manifest, which fixes a job for all its workers, and the amendments to its membership."""
 
+from functools import cached_property
 from typing import Any, Literal, TypeVar
 
 import msgspec
@@ -31,7 +32,7 @@ MIN_PROTOCOL_VERSION, PROTOCOL_VERSION = 4, 4
 _MAX_SMALL_MODEL_SIZE = 2**16
 
 
-class Manifest(Struct, frozen=True, kw_only=True):
+class Manifest(Struct, frozen=True, kw_only=True, dict=True):
     """Everything about a job that its workers must agree on.
 
     Attributes:
@@ -77,6 +78,10 @@ class Manifest(Struct, frozen=True, kw_only=True):
     fixed_keys: tuple[str, ...] = ()
     mean_weight: float | None = None
     gossip_job: dict[str, Any] | None = None
+
+    @cached_property
+    def _total_row_count(self) -> int:
+        return sum(self.row_counts)
 
     def create_protocol_settings(self) -> ProtocolSettings:
         return msgspec.structs.replace(
@@ -140,7 +145,7 @@ class Manifest(Struct, frozen=True, kw_only=True):
         """Return the weight of a worker with `row_count` rows. The original members average 1."""
         if self.job.data.weighting == "workers":
             return 1.0
-        return row_count * len(self.row_counts) / sum(self.row_counts)
+        return row_count * len(self.row_counts) / self._total_row_count
 
     def compute_objective_weights(self) -> dict[int, float]:
         return dict(enumerate(map(self.compute_objective_weight, self.row_counts)))

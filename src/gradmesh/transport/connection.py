@@ -23,13 +23,15 @@ _FRAME_OVERHEAD_BYTES = 64
 _LINGER_SECONDS = 1.0
 # A socket that is faster than the encryption never pauses, so a bulk frame would block the loop.
 _PIECES_PER_ITERATION = 4
+# A Python that was built with old kernel headers lacks this constant.
+_TCP_NOTSENT_LOWAT = 25
 _SOCKET_OPTIONS = (
     # With these probes, `user_timeout_seconds` also applies to a connection without traffic.
     (socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1),
     (socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 5),
     (socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 1),
     # Unsent bytes wait in the process, where an ordinary frame can overtake a bulk frame.
-    (socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, SLICE_BYTES),
+    (socket.IPPROTO_TCP, _TCP_NOTSENT_LOWAT, SLICE_BYTES),
     # The local port of a dialed connection must not prevent a restarted worker from listening.
     (socket.SOL_SOCKET, socket.SO_REUSEADDR, 1),
 )

@@ -124,7 +124,7 @@ def find_table(path: Path) -> tuple[Path, TableFormat] | None:
     real_path, absolute_path = resolve_path(path), Path(os.path.abspath(path))
     if get_table_directory(real_path) != real_path:
         return real_path, _ICEBERG
-    for root in (real_path, *real_path.parents, *absolute_path.parents):
+    for root in dict.fromkeys((real_path, *real_path.parents, *absolute_path.parents)):
         if table_format := detect_format(root):
             return root, table_format
     return None
