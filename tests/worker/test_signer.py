@@ -25,7 +25,8 @@ def test_signature_is_bound_to_its_context():
         (0, "row", b""),
     ]:
         assert not verifier.verify(index, domain, data, signature)
-    assert not verifier.verify(0, "row", b"data", b"short")
+    for length in (0, 63):
+        assert not verifier.verify(0, "row", b"data", signature[:length])
     assert not CertificateSigner("other", credentials[1], membership).verify(
         0, "row", b"data", signature
     )

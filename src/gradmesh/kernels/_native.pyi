@@ -1,3 +1,5 @@
+from array import array
+
 import numpy as np
 from numpy.typing import NDArray
 
@@ -75,6 +77,9 @@ def multiply_matrices(
     /,
 ) -> None: ...
 def sum_squares(values: FloatVector, /) -> float: ...
+def verify_signatures(
+    results: bytearray, records: bytearray, ends: array[int], function_address: int, /
+) -> None: ...
 def find_basis(basis: FloatVector, matrices: FloatVector, count: int, /) -> None: ...
 def add_band_products(
     basis: FloatVector | None, matrices: FloatVector, sums: FloatVector, /

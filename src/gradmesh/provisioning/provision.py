@@ -23,7 +23,7 @@ from gradmesh.storage.files import write_atomically
 from gradmesh.transport.certificates import create_authority, get_public_key, issue_certificate
 
 # Concurrent syncs share journal commits.
-_WRITER_THREAD_COUNT = 8
+_WRITER_THREAD_COUNT = 32
 
 
 def provision_job(

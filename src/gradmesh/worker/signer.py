@@ -1,6 +1,6 @@
 """Signs a worker's statements with the Ed25519 key of its certificate.
 
-libsodium verifies in about half the time of OpenSSL, and releases the GIL.
+libsodium verifies in about half the time of OpenSSL.
 """
 
 import os
@@ -8,14 +8,14 @@ from collections.abc import Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from itertools import chain
 
-from nacl.exceptions import BadSignatureError
-from nacl.signing import SigningKey, VerifyKey
+from nacl.signing import SigningKey
 
+from gradmesh.kernels.signatures import verify_signatures
 from gradmesh.protocol import Envelope, Membership
 from gradmesh.transport.certificates import Credentials, add_domain, load_private_key
 
-# More threads lose their gain in contention for the GIL. journal/many-workers.md
-_MIN_PART_SIZE, _MAX_THREAD_COUNT = 24, 3
+# Waking a thread takes as long as several signatures. journal/many-workers.md
+_MIN_PART_SIZE, _MAX_THREAD_COUNT = 20, 8
 
 
 class CertificateSigner:
@@ -32,27 +32,22 @@ class CertificateSigner:
         return self._private_key.sign(self._add_context(domain, data)).signature
 
     def verify(self, index: int, domain: str, data: bytes, signature: bytes) -> bool:
-        member = self._membership.members.get(index) or self._membership.former_members.get(index)
-        if member is None:
-            return False
-        try:
-            VerifyKey(member.public_key).verify(self._add_context(domain, data), signature)
-        except (BadSignatureError, ValueError):
-            return False
-        return True
+        return all(self.verify_all(domain, [Envelope(index, data, signature)]))
 
     def verify_all(self, domain: str, envelopes: Sequence[Envelope]) -> Iterable[bool]:
         """The roots verify every worker's vote, while all other workers wait for them."""
-
-        def verify_part(part: Sequence[Envelope]) -> list[bool]:
-            return [self.verify(item.index, domain, item.content, item.signature) for item in part]
-
-        thread_count = min(len(envelopes) // _MIN_PART_SIZE, self._max_thread_count)
+        prefix = self._add_context(domain, b"")
+        items = [(self._get_key(x.index), x.signature, prefix + x.content) for x in envelopes]
+        thread_count = min(len(items) // _MIN_PART_SIZE, self._max_thread_count)
         if thread_count < 2:
-            return verify_part(envelopes)
-        size = -(-len(envelopes) // thread_count)
-        parts = (envelopes[start : start + size] for start in range(0, len(envelopes), size))
-        return chain.from_iterable(self._executor.map(verify_part, parts))
+            return verify_signatures(items)
+        size = -(-len(items) // thread_count)
+        parts = (items[start : start + size] for start in range(0, len(items), size))
+        return chain.from_iterable(self._executor.map(verify_signatures, parts))
+
+    def _get_key(self, index: int) -> bytes:
+        member = self._membership.members.get(index) or self._membership.former_members.get(index)
+        return member.public_key if member else b""
 
     def _add_context(self, domain: str, data: bytes) -> bytes:
         return add_domain(f"{self._job_id}/{domain}", data)

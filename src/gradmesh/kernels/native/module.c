@@ -402,6 +402,32 @@ BIND(sum_squares, "f") {
     return PyFloat_FromDouble(sum);
 }
 
+/* libsodium's crypto_sign_open. It moves the message to `output` if the signature is valid. */
+typedef int (*OpenMessage)(
+    char *output, unsigned long long *output_size, const char *signed_message,
+    unsigned long long signed_size, const char *public_key
+);
+
+/* A record has a public key of 32 bytes, a signature and a message. The number is the address of
+ * an OpenMessage. It overwrites `records`. */
+BIND(verify_signatures, "BBin") {
+    Vector results = vectors[0], records = vectors[1];
+    const int64_t *ends = (void *)vectors[2].data;
+    OpenMessage open_message = (OpenMessage)(uintptr_t)numbers[0];
+    REQUIRE(vectors[2].size == results.size);
+    for (ptrdiff_t i = 0; i < results.size; i++) {
+        REQUIRE(ends[i] >= (i ? ends[i - 1] : 0) && ends[i] <= records.size);
+    }
+    Py_BEGIN_ALLOW_THREADS
+    for (ptrdiff_t i = 0, start = 0; i < results.size; start = ends[i++]) {
+        char *key = records.data + start;
+        ptrdiff_t size = ends[i] - start - 32;
+        results.data[i] = size > 0 && open_message(key + 32, NULL, key + 32, size, key) == 0;
+    }
+    Py_END_ALLOW_THREADS
+    Py_RETURN_NONE;
+}
+
 #include "update_bindings.h"
 
 #define METHOD(name) {#name, (PyCFunction)(void (*)(void))call_##name, METH_FASTCALL, NULL}
@@ -428,6 +454,7 @@ static PyMethodDef methods[] = {
     METHOD(split_rows),
     METHOD(multiply_matrices),
     METHOD(sum_squares),
+    METHOD(verify_signatures),
     METHOD(fold_rows),
     METHOD(fold_share),
     METHOD(find_basis),
