@@ -8,8 +8,8 @@ from msgspec.structs import astuple, replace
 
 from gradmesh.protocol.reduce.context import RoundContext
 from gradmesh.protocol.wire.entries import EntryId
-from gradmesh.protocol.wire.pushes import Average, Push, SumSummary
-from gradmesh.protocol.wire.signatures import Signer, compute_digest
+from gradmesh.protocol.wire.pushes import Average, Push, SumSummary, Vote
+from gradmesh.protocol.wire.signatures import Signer, compute_digest, decode_statement
 from gradmesh.protocol.wire.vectors import Vector, compute_stripe_digests
 
 # Every header has two digests for each aggregator.
@@ -38,7 +38,8 @@ def summarize_sum(push: Push, averages_digest: bytes) -> SumSummary:
     digest = compute_short_digest(
         (content, push.summaries, compute_vector_digest(push.vector), averages_digest)
     )
-    parent = push.votes[push.sender].parent
+    # `push.votes` would decode the votes of a whole site.
+    parent = decode_statement(push.envelopes[0].content, Vote).parent
     return SumSummary(
         push.head.index + 1, push.sender, parent, len(push.envelopes), digest, averages_digest
     )
