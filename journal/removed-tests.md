@@ -88,6 +88,16 @@ A name omits `test_`. The columns count deleted mechanisms, replacements, ports 
 | Halves that start apart | Accepted. The half with the lowest index is a quorum of new workers, and names the others |
 | A heavy worker's absence | Weaker, as a stated limit: after an extension, a private parameter was 16% below that of a worker that was never absent, but not below its fault-free value |
 
+## Changed with the limits for late workers
+
+round-deadline.md has the rules.
+
+| Test | Change | Why |
+|---|---|---|
+| `test_a_small_job_names_a_degraded_uplink_and_keeps_its_worker` | 35 s a vector, from 50 s | It contradicted `test_a_degraded_uplink_stalls_the_other_workers_at_most_once`, in which a job must continue without a link of 50 s |
+| `test_a_validation_that_exceeds_every_wait_counts_or_is_named` | 30 s with 20 workers, from 8 s | 8 s no longer exceeds the wait. Another test checks that such a loss is compared |
+| `test_an_attack_harms_an_undefended_job`, `omitted_share` | The harm is a named worker, instead of a stall | A worker whose pushes are never acknowledged now lags |
+
 ## Wrong guesses
 
 - The first planted bug was meant to double every minibatch. It doubled only the first, because the ledger advances a cursor by the count.

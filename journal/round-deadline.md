@@ -77,6 +77,7 @@ would have to keep every candidate checkpoint until all have reported.
 
 For the fourth, a limit at the leader was rejected on paper. Its backoff would have to survive terms, and would still stall one round in 64 for 40 s.
 The first timer counted every acknowledged push. A lagging worker also pushes votes without a vector, which arrive at once, so the job waited again in each term.
+It also took a batch of 16 entries for one transfer, so a restarted worker with 3.5 s a vector lagged and never caught up. A download is now timed per entry.
 
 I did not find one deadline that replaces the table of cases.
 

@@ -16,7 +16,7 @@ from gradmesh.protocol.wire.messages import CheckpointOffer, Entries
 from gradmesh.protocol.wire.records import Store
 
 # A worker on a narrow link gets a batch again from each new parent, until one has arrived whole.
-_MAX_BATCH_COUNT = 16
+MAX_BATCH_COUNT = 16
 
 
 def try_read_entries(store: Store, items: list[LogItem]) -> tuple[Entry, ...]:
@@ -149,7 +149,7 @@ class Replicator:
         items = [log.get_item(index + 1)]
         byte_count = items[0].byte_count
         for item in map(
-            log.get_item, range(index + 2, min(last_index, index + _MAX_BATCH_COUNT) + 1)
+            log.get_item, range(index + 2, min(last_index, index + MAX_BATCH_COUNT) + 1)
         ):
             if (byte_count := byte_count + item.byte_count) >= MIN_CHUNK_BYTES:
                 break

@@ -3,6 +3,7 @@
 from collections import deque
 
 from gradmesh.protocol.overlay.links import Link
+from gradmesh.protocol.overlay.replication import MAX_BATCH_COUNT
 from gradmesh.protocol.overlay.routes import Router
 from gradmesh.protocol.overlay.timeouts import Timeouts
 from gradmesh.protocol.progress.job_log import JobLog
@@ -75,8 +76,10 @@ class Training:
         """Call it once in each tick."""
         is_uploading = parent.count_pending_messages("push") > 0
         self._uploads.record_tick(parent.vector_delivered_at, is_uploading * tick_seconds)
-        is_behind = parent.head.is_newer_than(self._job_log.log.head)
-        self._downloads.record_tick(self._head_at, is_behind * tick_seconds)
+        # A worker that catches up receives several entries in one transfer.
+        entry_count = min(parent.head.index - self._job_log.log.head.index, MAX_BATCH_COUNT)
+        seconds_per_entry = tick_seconds / entry_count if entry_count > 0 else 0.0
+        self._downloads.record_tick(self._head_at, seconds_per_entry)
 
     def poll(
         self, context: RoundContext, router: Router, now: float, *, is_fetching_base: bool
