@@ -469,3 +469,4 @@ Begin with [that decision](replicated-log.md).
 - [Validation withheld every copy of a row, and missed rewritten rows](validation-copies.md)
 - [Early stopping ignored the heavy shards of a defended job](validation-weights.md)
 - [A validation without one worker discarded the best version](validation-without-an-overfitted-worker.md)
+- [An aggregator omitted workers in the last steps](omitted-in-the-last-steps.md)

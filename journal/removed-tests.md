@@ -102,3 +102,9 @@ round-deadline.md has the rules.
 
 - The first planted bug was meant to double every minibatch. It doubled only the first, because the ledger advances a cursor by the count.
 - A port of the clip on the last steps failed by a factor of 6. That clip had caused the low scores of rare flags, and was deleted for that.
+
+## The defence
+
+| Test | Why |
+|---|---|
+| The expected failure `omitted_share` of `test_an_attack_does_not_harm_a_defended_job` | It counted a repair's added rounds as harm. `test_the_workers_that_an_aggregator_omits_get_a_repair` has the same job and three shorter ones, allows up to 8 added rounds, and keeps every other check |

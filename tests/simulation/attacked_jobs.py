@@ -20,12 +20,19 @@ TIMING = Timing(restart_seconds=0)
 
 
 def run_attack(
-    topology, attack="", role="", attackers=(0,), timeout_seconds=30, is_defended=False, **options
+    topology,
+    attack="",
+    role="",
+    attackers=(0,),
+    timeout_seconds=30,
+    is_defended=False,
+    rounds=ROUND_COUNT,
+    **options,
 ):
     """Return the simulator when the job has finished, failed or timed out."""
     plain = create_weight_test(ProtocolSettings(rounds=1), topology)
     settings = ProtocolSettings(
-        rounds=ROUND_COUNT,
+        rounds=rounds,
         seed=find_role_seed(plain.create_membership(), attackers[:1], role, 1),
         network=NETWORK,
         influence=InfluenceConfig(enabled=is_defended),
@@ -38,7 +45,7 @@ def run_attack(
         return learner
 
     scenario = dataclasses.replace(
-        create_weight_test(settings, topology, best_position=ROUND_COUNT, timing=TIMING),
+        create_weight_test(settings, topology, best_position=rounds, timing=TIMING),
         faults=FaultPlan(faults=parse_faults(attack, attackers)),
         create_attack_source=create_attack_source,
     )

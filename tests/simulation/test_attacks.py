@@ -104,19 +104,19 @@ def test_a_false_decision_keeps_an_undefended_job_under_its_leader(field):
         ("model_scale scale=1.05 + false_decision field=no_successor + false_final", "leader:2"),
         ("poisoned_state scale=-1 + false_entry field=round + false_term", "leader:2"),
         ("false_state field=subtree + false_signature", "aggregator:3"),
-        pytest.param(
-            "omitted_share",
-            "aggregator:3",
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=AssertionError,
-                reason="a worker leaves after three omissions, which a short job names",
-            ),
-        ),
     ],
 )
 def test_an_attack_does_not_harm_a_defended_job(attack, role):
     assert not find_harms("defended", attack, role, is_defended=True)
+
+
+@pytest.mark.parametrize(("rounds", "term"), [(41, 3), (42, 3), (43, 3), (ROUND_COUNT, 3)])
+def test_the_workers_that_an_aggregator_omits_get_a_repair(rounds, term):
+    """The aggregator's term has only the last steps of the shorter jobs."""
+    options = {"is_defended": True, "rounds": rounds}
+    simulator = run_attack(TOPOLOGIES["defended"], "omitted_share", f"aggregator:{term}", **options)
+    assert list_harms(simulator, run_baseline("defended", **options)) <= {"round"}
+    assert rounds < simulator.read_states()[1].published_round <= rounds + 8
 
 
 def test_blind_signatures_let_too_many_attackers_take_a_false_step():

@@ -228,4 +228,5 @@ class RoundKeeper:
                 slow_mask = decode_mask(header.round_sum.slow) if header.round_sum else 0
                 next_term = parts.election.find_next_term(present_mask & ~slow_mask)
                 roles.router.prepare_term(next_term, present_mask, slow_mask)
-            roles.watchdog.check_entry(header, present_mask, has_pushed=has_pushed)
+            required_mask = parts.state.plan.required_mask
+            roles.watchdog.check_entry(header, present_mask, required_mask, has_pushed=has_pushed)

@@ -59,6 +59,7 @@ class Router:
         self._search_order: Iterator[int] | None = None
         self._searched_peers: list[int] = []
         self._restored_peers: set[int] = set()
+        self._omitting_peers: set[int] = set()
         # A site that was cut off as a whole has no better parents than its own.
         absent = {peer for peer in self._ancestors if not present_mask >> peer & 1}
         self.suspects = absent - {roster.get_leader(term)} if present_mask >> index & 1 else set()
@@ -137,11 +138,17 @@ class Router:
         if self._searched_peers:
             self._search_parents()
 
-    def suspect_parent(self) -> bool:
-        """Look for another parent, and return False if there can be no better one."""
+    def suspect_parent(self, *, has_omitted: bool = False) -> bool:
+        """Look for another parent, and return False if there can be no better one.
+
+        The other children leave a parent that has failed, but not one that omits only this worker.
+        So with `has_omitted`, any later parent whose path leads through it is suspected too.
+        """
         if self.parent is None or self.parent.peer == self._roster.get_leader(self._term):
             return False
         self.suspects.add(self.parent.peer)
+        if has_omitted:
+            self._omitting_peers.add(self.parent.peer)
         return True
 
     def prepare_term(self, next_term: int, present_mask: int, slow_mask: int = 0) -> None:
@@ -225,6 +232,9 @@ class Router:
             other = self._find_planned_parent(self.suspects, now) or self._find_other_parent(now)
             self.parent = other or self.parent or self._find_planned_parent(set(), now)
         self.path = self._get_path(self.parent, now) if self.parent else None
+        if self._is_settled and self._omitting_peers.intersection(self.path or ()):
+            self.suspect_parent()
+            self._update_parent(now)
 
     def _get_path(self, link: Link, now: float) -> Path:
         links = self._links

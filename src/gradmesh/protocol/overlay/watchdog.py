@@ -48,8 +48,13 @@ class Watchdog:
         self._resign_at = now + network.liveness_timeout_seconds
         timeouts.start_term()
 
-    def check_entry(self, header: Header, present_mask: int, *, has_pushed: bool) -> None:
-        """Notice a parent that drops this worker's pushes, and a leader that omits or stays."""
+    def check_entry(
+        self, header: Header, present_mask: int, required_mask: int, *, has_pushed: bool
+    ) -> None:
+        """Notice a parent that drops this worker's pushes, and a leader that omits or stays.
+
+        A worker in `required_mask` is named if the next entry omits it too, so it leaves at once.
+        """
         election, roster = self._election, self._election.roster
         if header.round_sum:
             self._compute_seconds = header.round_sum.compute_seconds
@@ -67,11 +72,13 @@ class Watchdog:
             self._omission_count = max(0, self._omission_count - 1)
         elif omitted_mask >> self._index & 1:
             self._omission_count += has_pushed
+            if has_pushed and required_mask >> self._index & 1:
+                self._router.suspect_parent(has_omitted=True)
         is_faulty = self._entry_count > 2 * self._network.reroute_rounds + _SPARE_ENTRY_COUNT
         is_faulty |= (election.request_mask & omitted_mask).bit_count() > roster.attacker_count
         if self._omission_count >= _OMISSIONS_PER_LEVEL * max(1, len(self._router.path or ()) - 1):
             self._omission_count = 0
-            is_faulty |= not self._router.suspect_parent()
+            is_faulty |= not self._router.suspect_parent(has_omitted=True)
         if is_faulty:
             election.request_view_change(present_mask)
 
