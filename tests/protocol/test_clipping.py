@@ -1,5 +1,7 @@
 """The rule by which a parent scales its children's pushes."""
 
+from dataclasses import replace
+
 import numpy as np
 import pytest
 
@@ -28,7 +30,9 @@ def draw_vectors(count):
     return np.random.default_rng(0).normal(size=(count, SIZE))
 
 
-def compute_factors(vectors, counts=(), zero_label=None, member=(), amendments=(), **settings):
+def compute_factors(
+    vectors, counts=(), zero_label=None, member=(), amendments=(), position=0, **settings
+):
     """`counts` has the workers in each of the first pushes, and `member` fields of worker 0."""
     stops = np.cumsum([*counts, *[1] * (len(vectors) - len(counts))]).tolist()
     members = [Member(0, "a", **dict(member)), *(Member(i, "a") for i in range(1, stops[-1] + 20))]
@@ -43,6 +47,7 @@ def compute_factors(vectors, counts=(), zero_label=None, member=(), amendments=(
     if zero_label is not None:
         calibration = create_calibration(Gradient(zero_label, 0.0, 1), np.ones(SIZE), context)
         context = create_context(*job, calibration=calibration)
+    context = replace(context, plan=replace(context.plan, position=position))
     return compute_clip(inputs, context).factors
 
 
@@ -101,12 +106,18 @@ def test_a_hotspot_gets_its_radius_only_in_the_direction_of_its_labels(multiple,
     assert (compute_factors(vectors, zero_label=zero_label, **options)[0] < 0.6) == is_clipped
 
 
-@pytest.mark.parametrize(("multiple", "is_clipped"), [(-10, False), (0, True)])
-def test_a_hotspot_must_push_its_frauds_to_get_its_orthogonal_radius(multiple, is_clipped):
+@pytest.mark.parametrize(
+    ("length", "position", "is_clipped"),
+    [(6.5, 0, False), (6.5, 28, False), (11, 0, False), (11, 28, True)],
+)
+def test_the_features_of_a_hotspot_lengthen_its_orthogonal_radius_only_in_the_first_rounds(
+    length, position, is_clipped
+):
     zero_label, *vectors = draw_vectors(13)
-    vectors[0] = 6.5 * vectors[0] + 0.8 * multiple * zero_label
-    options = {"member": {"label_deviation": 0.1}, "positive_rate": 0.01}
-    assert (compute_factors(vectors, zero_label=zero_label, **options)[0] < 1) == is_clipped
+    vectors[0] = length * vectors[0] - 8 * zero_label
+    options = {"member": {"label_deviation": 0.1, "gradient_scale": 1.5}, "positive_rate": 0.01}
+    factors = compute_factors(vectors, zero_label=zero_label, position=position, **options)
+    assert (factors[0] < 1) == is_clipped
 
 
 @pytest.mark.parametrize(("multiple", "is_clipped"), [(0.55, False), (1.0, True)])

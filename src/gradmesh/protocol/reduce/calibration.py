@@ -24,7 +24,12 @@ from gradmesh.protocol.reduce.blocks import (
     list_push_bits,
     sketch_vector,
 )
-from gradmesh.protocol.reduce.clipping import ClipInput, compute_clip, create_clip_input
+from gradmesh.protocol.reduce.clipping import (
+    EARLY_ROUND_COUNT,
+    ClipInput,
+    compute_clip,
+    create_clip_input,
+)
 from gradmesh.protocol.reduce.context import RoundContext
 from gradmesh.protocol.reduce.fold_layout import FoldLayout, get_fold_layout
 from gradmesh.protocol.reduce.folding import Fold, fold_vectors
@@ -60,7 +65,7 @@ def create_calibration(
     bits = list_push_bits(TrackingConfig(), context.layout)
     encoded = encode_parts(gradient.values, gradient.tables, context.layout, bits)
     (fold,) = fold_vectors([encoded], [None], layout)
-    is_early = context.plan.position < _MAX_INTERVAL_ROUNDS - _MIN_INTERVAL_ROUNDS
+    is_early = context.plan.position < EARLY_ROUND_COUNT
     is_omitted = is_early and layout.model_size > _MAX_EARLY_MODEL_SIZE
     model_share = b"" if is_omitted else _encode_model(model, gradient.buffer_slices, context)
     vector = encode_vector(fold.values, _FOLD_BITS)

@@ -41,10 +41,15 @@ from gradmesh.protocol.wire.vectors import Vector
 # multiples of that gradient's norm. A shard's frauds differ from the job's, which adds the latter.
 _PARALLEL_FACTOR = 1.5
 _ORTHOGONAL_FACTOR = 0.9
+# After these rounds, the model has learned the job's frauds and each shard's features. The latter
+# factor is then lower, and `gradient_scale` does not multiply it. journal/hotspot-allowance.md
+EARLY_ROUND_COUNT, _TRAINED_ORTHOGONAL_FACTOR = 28, 0.8
+# A shard with the job's label rate can have other frauds than the job, or a hotspot's features.
+# So every shard counts as deviating by this fraction of that rate.
+_MIN_DEVIATION = 0.5
 # Every shard gets the floor, so a larger one would let any attacker exceed `influence.limit`.
 _PARALLEL_FLOOR_FACTOR = 1.25
 _MIN_OVERALL_FRACTION = 0.5
-_MIN_ALIGNMENT = 0.5
 # Larger weights lengthen all gradients, and with them every radius. So a push may enlarge the model
 # only by this multiple of the typical loss, which has the unit of a gradient times the model.
 _GROWTH_FACTOR = 0.3
@@ -169,7 +174,7 @@ def compute_clip(inputs: Sequence[ClipInput], context: RoundContext) -> ClipResu
         growth_scores = _score_growths(
             rows, expected, job_medians or medians, limits, rate, row_weights
         )
-        scores: Doubles = np.fmax(_score_norms(rows, expected, radii, rate), growth_scores)
+        scores: Doubles = np.fmax(_score_norms(rows, expected, radii, context), growth_scores)
         return scores / expected.allowances
 
     # A score is convex, so it stays below the line between those for the factors 0 and 1.
@@ -274,23 +279,20 @@ def _compute_worker_norm(norm: Norm, medians: WorkerMedians) -> float:
 
 
 def _score_norms(
-    measured: _Measurements, expected: _Expectations, radii: Doubles, rate: float
+    measured: _Measurements, expected: _Expectations, radii: Doubles, context: RoundContext
 ) -> Doubles:
     """Return each input's length as a multiple of the largest permitted one in its direction."""
-    weights, scales, spreads = expected.weights, expected.scales, expected.spreads
-    parallel, orthogonal, unit = np.abs(measured.parallel), measured.orthogonal, measured.unit
     deviations, _ = _split_norms(measured, expected)
-    explained = _PARALLEL_FACTOR * unit * deviations
-    # An honest shard's orthogonal part comes with a parallel one, which an attacker would omit.
-    alignments = parallel * spreads * (deviations > 0)
-    alignments /= orthogonal * np.maximum(deviations, spreads / scales) + _TINY
-    # A shard with the job's label rate can have other frauds than the job, or a hotspot's features.
-    min_deviations = _MIN_ALIGNMENT * rate * scales * np.sqrt(weights)
-    explained = np.maximum(explained, _PARALLEL_FLOOR_FACTOR * unit * min_deviations)
-    floors = np.maximum(_MIN_ALIGNMENT * spreads, min_deviations)
-    extra = _ORTHOGONAL_FACTOR * unit * np.maximum(spreads * np.minimum(alignments, 1), floors)
+    rate, spreads = context.settings.positive_rate, _ORTHOGONAL_FACTOR * expected.spreads
+    if context.plan.position >= EARLY_ROUND_COUNT:
+        max_deviations = np.maximum(expected.surpluses, expected.deficits)
+        spreads = np.minimum(spreads, _TRAINED_ORTHOGONAL_FACTOR * max_deviations)
+    floors = _MIN_DEVIATION * rate * expected.scales * np.sqrt(expected.weights)
+    parallel = np.maximum(_PARALLEL_FACTOR * deviations, _PARALLEL_FLOOR_FACTOR * floors)
+    orthogonal = np.maximum(spreads, _ORTHOGONAL_FACTOR * floors)
     return _add_squares(
-        parallel / _add_squares(radii, explained), orthogonal / _add_squares(radii, extra)
+        measured.parallel / _add_squares(radii, measured.unit * parallel),
+        measured.orthogonal / _add_squares(radii, measured.unit * orthogonal),
     )
 
 
