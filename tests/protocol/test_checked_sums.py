@@ -126,7 +126,7 @@ def test_a_false_accuser_bars_and_names_one_other_worker():
             TERM, CONTEXT.head, round_sum=RoundSum(b"", 1.0, clip_summary=msgpack.encode(summary))
         )
         entry = Entry(SignedHeader(msgpack.encode(header), {}))
-        state = advance_clip_state(state, entry, CONTEXT.settings, SIZE)
+        state = advance_clip_state(state, entry)
     assert (state.barred_mask, state.list_disputed_workers()) == (0b110, [2])
 
 

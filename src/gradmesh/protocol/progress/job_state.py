@@ -78,7 +78,7 @@ def advance_job_state(
     state: JobState, entry: Entry, settings: ProtocolSettings, membership: Membership, owner: Owner
 ) -> tuple[JobState, StoredEntry, tuple[Log, ...]]:
     ledger, update, events = advance_ledger(state.ledger, entry.header, settings, membership)
-    clip_state = advance_clip_state(state.clip_state, entry, settings, owner.parameter_count)
+    clip_state = advance_clip_state(state.clip_state, entry)
     step_index = state.plan.get_cursor(owner.index)
     item = StoredEntry(entry.signed, entry.byte_count, entry, None, update, step_index)
     return JobState(entry.id, entry.header, ledger, clip_state), item, events

@@ -14,7 +14,7 @@ from gradmesh.protocol.wire.masks import (
 )
 from gradmesh.protocol.wire.medians import WorkerMedians
 from gradmesh.protocol.wire.pushes import FailedCheck, SumSummary
-from gradmesh.protocol.wire.settings import Count, ProtocolSettings
+from gradmesh.protocol.wire.settings import Count
 from gradmesh.protocol.wire.signatures import decode_statement
 from gradmesh.protocol.wire.vectors import Calibration
 
@@ -88,9 +88,7 @@ def read_clip_summary(header: Header) -> ClipSummary | None:
     return decode_statement(data, ClipSummary) if data else None
 
 
-def advance_clip_state(
-    state: ClipState, entry: Entry, settings: ProtocolSettings, parameter_count: int
-) -> ClipState:
+def advance_clip_state(state: ClipState, entry: Entry) -> ClipState:
     term, summary = entry.header.term, read_clip_summary(entry.header)
     if summary is None:
         return state

@@ -50,9 +50,6 @@ _MIN_DEVIATION = 0.5
 # Every shard gets the floor, so a larger one would let any attacker exceed `influence.limit`.
 _PARALLEL_FLOOR_FACTOR = 1.25
 _MIN_OVERALL_FRACTION = 0.5
-# Larger weights lengthen all gradients, and with them every radius. So a push may enlarge the model
-# only by this multiple of the typical loss, which has the unit of a gradient times the model.
-_GROWTH_FACTOR = 0.3
 # A model that fits well has little curvature along itself, so shrinking it harms most. An honest
 # shard shrinks it by at most about its own loss.
 _SHRINKAGE_FACTOR = 5
@@ -304,11 +301,16 @@ def _score_growths(
     rate: float,
     row_weights: Doubles,
 ) -> Doubles:
-    """Return how much each input enlarges or shrinks the model, as a multiple of its limit."""
+    """Return how much each input enlarges or shrinks the model, as a multiple of its limit.
+
+    Larger weights lengthen all gradients, and with them every radius. So a push may enlarge the
+    model only by the typical loss, which has the unit of a gradient times the model. An honest
+    shard does that while the model overfits it. journal/overfitted-shards-were-clipped.md
+    """
     weights, growth, loss = expected.weights, medians.growth, medians.loss
     loss_weights = np.maximum(weights, 1) * expected.scales + expected.spreads / (rate or 1.0)
     # While the model learns one shard's own frauds, each of them enlarges it by up to 0.28.
-    growth_limit = _GROWTH_FACTOR * max(loss, rate * (1 - rate))
+    growth_limit = max(loss, rate * (1 - rate))
     loss_limits = np.where(measured.growths > 0, growth_limit, _SHRINKAGE_FACTOR * loss)
     max_growths: Doubles = limits * growth * weights + loss_limits * loss_weights
     max_growths += _ROW_GROWTH * np.maximum(row_weights - rate * weights / _MIN_POSITIVE_COUNT, 0)
