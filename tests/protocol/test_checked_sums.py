@@ -29,7 +29,7 @@ from tests.protocol.cluster import (
     run_to_position,
     run_until,
 )
-from tests.protocol.parents import CONTEXT, SIZE, TERM, create_push, list_inputs, sum_pushes
+from tests.protocol.parents import CONTEXT, TERM, create_push, list_inputs, sum_pushes
 from tests.simulation.attacked_jobs import run_attack
 
 LEADER, LIAR = 0, 1

@@ -47,6 +47,9 @@ EARLY_ROUND_COUNT, _TRAINED_ORTHOGONAL_FACTOR = 28, 0.8
 # A shard with the job's label rate can have other frauds than the job, or a hotspot's features.
 # So every shard counts as deviating by this fraction of that rate.
 _MIN_DEVIATION = 0.5
+# With rare positives, every shard has a large `gradient_scale`, whose noise the medians include
+# already. Only this much of it multiplies that floor. journal/hotspot-allowance.md
+_MAX_COMMON_SCALE = 1.3
 # Every shard gets the floor, so a larger one would let any attacker exceed `influence.limit`.
 _PARALLEL_FLOOR_FACTOR = 1.25
 _MIN_OVERALL_FRACTION = 0.5
@@ -284,7 +287,8 @@ def _score_norms(
     if context.plan.position >= EARLY_ROUND_COUNT:
         max_deviations = np.maximum(expected.surpluses, expected.deficits)
         spreads = np.minimum(spreads, _TRAINED_ORTHOGONAL_FACTOR * max_deviations)
-    floors = _MIN_DEVIATION * rate * expected.scales * np.sqrt(expected.weights)
+    scales = expected.scales / max(1.0, expected.scales.min() / _MAX_COMMON_SCALE)
+    floors = _MIN_DEVIATION * rate * scales * np.sqrt(expected.weights)
     parallel = np.maximum(_PARALLEL_FACTOR * deviations, _PARALLEL_FLOOR_FACTOR * floors)
     orthogonal = np.maximum(spreads, _ORTHOGONAL_FACTOR * floors)
     return _add_squares(
