@@ -52,7 +52,6 @@ _MIN_DEVIATION = 0.5
 _MAX_COMMON_SCALE = 1.3
 # Every shard gets the floor, so a larger one would let any attacker exceed `influence.limit`.
 _PARALLEL_FLOOR_FACTOR = 1.25
-_MIN_OVERALL_FRACTION = 0.5
 # A model that fits well has little curvature along itself, so shrinking it harms most. An honest
 # shard shrinks it by at most about its own loss.
 _SHRINKAGE_FACTOR = 5
@@ -384,8 +383,7 @@ def _predict_norms(
     """Return the unexplained norm that the inputs typically have, converted to each one's weight.
 
     A norm grows at most in proportion to the weight, and at least with its square root. The
-    conversion takes the upper bound, so inputs of a similar size predict best. Attackers can be
-    most of those, if they all choose one parent, so the median over all workers limits theirs.
+    conversion takes the upper bound, and the medians of an input's workers limit the result.
     """
     weights, (_, norms) = expected.weights, _split_norms(measured, expected)
     sizes = np.maximum(weights, 1)
@@ -397,9 +395,7 @@ def _predict_norms(
         if report:
             norm = expected.scales.min() * _compute_worker_norm(measured.norm, report)
             column.clip(norm * np.sqrt(sizes), norm * sizes, out=column)
-    similar = compute_medians(predictions, np.minimum(votes, votes[:, None]))
-    overall = compute_medians(predictions, votes)
-    return similar.clip(_MIN_OVERALL_FRACTION * overall, overall)
+    return compute_medians(predictions, votes)
 
 
 @lru_cache(4096)
