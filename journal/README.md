@@ -470,3 +470,6 @@ Begin with [that decision](replicated-log.md).
 - [Early stopping ignored the heavy shards of a defended job](validation-weights.md)
 - [A validation without one worker discarded the best version](validation-without-an-overfitted-worker.md)
 - [An aggregator omitted workers in the last steps](omitted-in-the-last-steps.md)
+- [An attacker on a fraud hotspot exceeded the bound](hotspot-allowance.md)
+- [Honest shards that the model overfits were clipped](overfitted-shards-were-clipped.md)
+- [What each part of the clip gains](clip-ablation.md)
