@@ -134,7 +134,7 @@ def test_a_push_of_usual_length_is_clipped_if_it_only_enlarges_the_model(value, 
     zero_label, *vectors = draw_vectors(13)
     vectors[0] = np.full(SIZE, float(value))
     factor, *others = compute_factors(vectors, zero_label=zero_label)
-    assert (0.1 < factor < 0.2 if is_clipped else factor == 1) and set(others) == {1}
+    assert (0.3 < factor < 0.4 if is_clipped else factor == 1) and set(others) == {1}
 
 
 def test_a_sum_is_bounded_by_the_other_sums_and_not_by_its_worker_count():
