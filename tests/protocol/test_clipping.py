@@ -110,9 +110,7 @@ def test_a_hotspot_gets_its_radius_only_in_the_direction_of_its_labels(multiple,
     ("length", "position", "is_clipped"),
     [(6.5, 0, False), (6.5, 28, False), (11, 0, False), (11, 28, True)],
 )
-def test_the_features_of_a_hotspot_lengthen_its_orthogonal_radius_only_in_the_first_rounds(
-    length, position, is_clipped
-):
+def test_a_hotspot_has_a_longer_orthogonal_radius_in_the_first_rounds(length, position, is_clipped):
     zero_label, *vectors = draw_vectors(13)
     vectors[0] = length * vectors[0] - 8 * zero_label
     options = {"member": {"label_deviation": 0.1, "gradient_scale": 1.5}, "positive_rate": 0.01}

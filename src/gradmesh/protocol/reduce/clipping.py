@@ -41,14 +41,14 @@ from gradmesh.protocol.wire.vectors import Vector
 # multiples of that gradient's norm. A shard's frauds differ from the job's, which adds the latter.
 _PARALLEL_FACTOR = 1.5
 _ORTHOGONAL_FACTOR = 0.9
-# After these rounds, the model has learned the job's frauds and each shard's features. The latter
-# factor is then lower, and `gradient_scale` does not multiply it. journal/hotspot-allowance.md
+# After these rounds, the model has learned the job's frauds. The latter factor is then lower, and
+# only an unusual `gradient_scale` multiplies it. journal/hotspot-allowance.md
 EARLY_ROUND_COUNT, _TRAINED_ORTHOGONAL_FACTOR = 28, 0.8
 # A shard with the job's label rate can have other frauds than the job, or a hotspot's features.
 # So every shard counts as deviating by this fraction of that rate.
 _MIN_DEVIATION = 0.5
-# With rare positives, every shard has a large `gradient_scale`, whose noise the medians include
-# already. Only this much of it multiplies that floor. journal/hotspot-allowance.md
+# An ordinary shard has about this `gradient_scale`. With rare positives all have more, but the
+# medians include that noise already, so it does not multiply the floor.
 _MAX_COMMON_SCALE = 1.3
 # Every shard gets the floor, so a larger one would let any attacker exceed `influence.limit`.
 _PARALLEL_FLOOR_FACTOR = 1.25
@@ -284,8 +284,10 @@ def _score_norms(
     deviations, _ = _split_norms(measured, expected)
     rate, spreads = context.settings.positive_rate, _ORTHOGONAL_FACTOR * expected.spreads
     if context.plan.position >= EARLY_ROUND_COUNT:
-        max_deviations = np.maximum(expected.surpluses, expected.deficits)
-        spreads = np.minimum(spreads, _TRAINED_ORTHOGONAL_FACTOR * max_deviations)
+        unscaled = np.maximum(expected.surpluses, expected.deficits)
+        excesses = np.square(expected.spreads) - np.square(_MAX_COMMON_SCALE * unscaled)
+        trained = np.sqrt(np.maximum(excesses, np.square(unscaled)))
+        spreads = np.minimum(spreads, _TRAINED_ORTHOGONAL_FACTOR * trained)
     scales = expected.scales / max(1.0, expected.scales.min() / _MAX_COMMON_SCALE)
     floors = _MIN_DEVIATION * rate * scales * np.sqrt(expected.weights)
     parallel = np.maximum(_PARALLEL_FACTOR * deviations, _PARALLEL_FLOOR_FACTOR * floors)
