@@ -32,8 +32,20 @@ The worst simulated job returned its model of round 860, while a lockstep run wi
 A trace of every comparison showed that each reference was right. The two runs differ in rounding, their models diverge, and on 1,200 validation rows
 the loss of the simulated one really fell until round 860. The lockstep run's held-out loss was lowest at round 120.
 
+## The main job
+
+One run each, on two cores, at 61b3a4fb:
+
+| Benchmark | 0.5.0 | Now |
+|---|---|---|
+| `main_job`, with an attacker | +3.8% | +2.67% |
+| `public_main_job`, adult and wages | +0.6% and +0.3%, after 39 and 35 repeated rounds | +0.25% and +0.20%, after none |
+| `long_task --seed 7` | -0.5% | -0.71% |
+
 ## Figures of 0.5.0 that left the manual
 
 They were measured with all 32 cores of an idle machine, or have no benchmark of their own, and were not repeated.
 
 - A worker's first start encoded a million rows of 15 columns in 0.6 s from Parquet and in 1.5 s from gzip CSV, plus about 1 s for a text identifier.
+- `time_to_target DIRECTORY --seed 7 --targets 0.03918 --jobs "training.rounds=128;training.batch_size=2048"`: every worker stayed within 1% of tuned central Adam after 14.0 to 15.6 s in three runs.
+- `long_task --data-set`: the five public sets ended from 0.2% below to 2.0% above tuned synchronous Adam, and at most 0.6% above Adam with the job's own `l2`.
