@@ -31,6 +31,8 @@ from gradmesh.protocol.wire.settings import ProtocolSettings
 _MAX_REPAIR_RATIO = 2.0
 # Under churn, repairs that gain little add at most this part of them.
 _MINOR_REPAIR_RATIO = 0.05
+# Repayment ends 42 steps before the job, so a job of at most twice that must repeat each absence.
+_MAX_SHORT_JOB_ROUNDS = 84
 # One extension adds at most this many steps for `recent_deficit`.
 _MAX_SETTLING_STEPS = 20
 # A model that forgets slowly overweights a worker that repays more of the remaining rate than this.
@@ -74,7 +76,8 @@ class RepairPlanner:
         if settings.max_repair_ratio is not None:
             ratio = minor_ratio = settings.max_repair_ratio
         limit = int(ratio * settings.rounds)
-        if not self._needs_restores:
+        self._is_exempt = self._needs_restores or settings.rounds <= _MAX_SHORT_JOB_ROUNDS
+        if not self._is_exempt:
             # Until the end, the absence of a worker that may still return is reserved for it.
             is_counted = workers["is_member"] if self._is_last_round else self._is_present
             limit = min(limit, int(workers["missed_count"].max(initial=0, where=is_counted)))
@@ -106,7 +109,7 @@ class RepairPlanner:
     def exceeds_absence_limit(self, restore_points: Sequence[Snapshot]) -> bool:
         """Return whether a full repair would add more rounds than the longest absence allows."""
         limit = self._absence_limit
-        if self._needs_restores or self._count_full_rounds(self._model) <= limit:
+        if self._is_exempt or self._count_full_rounds(self._model) <= limit:
             return False
         snapshot = next(self.select_restore_points(restore_points, self.is_claimant), None)
         return not snapshot or self._count_full_rounds(snapshot.model) > limit
@@ -153,7 +156,7 @@ class RepairPlanner:
             if round_count > self._max_rounds:
                 continue
             limit = max(self._max_rounds, self._count_full_rounds(model))
-            if not self._needs_restores and self._count_full_rounds(snapshot.model) > limit:
+            if not self._is_exempt and self._count_full_rounds(snapshot.model) > limit:
                 continue
             if not (has_trained & ~self._is_present).any():
                 return snapshot, round_count
