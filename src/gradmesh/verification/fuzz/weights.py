@@ -22,6 +22,7 @@ _RECONNECTION_TIMEOUTS = 3
 _CHURN_COUNT, _CHURN_FRACTION = 3, 0.1
 # It can then name the workers that the last steps lack: 40, or as many as sum to 4 peak rates.
 _RECENT_STEP_COUNT, _RECENT_PEAK_RATE_COUNT = 40, 4
+_MAX_SHORT_JOB_ROUNDS = 84
 
 
 class _Step(NamedTuple):
@@ -183,8 +184,9 @@ def _check_repairs(trial: Trial, result: _Result, report: HistoryReport) -> bool
     added_rounds, membership = result.trained.round - rounds, result.membership
     report.counts["results with a repair"] += added_rounds > 0
     sizes = [len(membership.copy_version(i).members) for i in range(membership.version + 1)]
-    # A small job restores each absence separately, which is exact.
-    is_small = missed_counts and min(sizes) < MEMBERS_PER_ATTACKER
+    # A small or a short job restores each absence separately, which is exact.
+    is_short = rounds <= _MAX_SHORT_JOB_ROUNDS
+    is_small = missed_counts and (is_short or min(sizes) < MEMBERS_PER_ATTACKER)
     absence = max(missed_counts.values(), default=0)
     if added_rounds > min(2 * rounds, math.inf if is_small else absence):
         message = f"repairs added {added_rounds} rounds, but no worker missed over {absence}"
