@@ -29,6 +29,7 @@ def test_random_absences_lose_no_training_and_add_bounded_rounds(seed):
     log = JobLog(count, rounds, has_row_owners=bool(seed % 2), validation_rounds=seed % 3 * 10)
     log.certification_delay = generator.choice([2, 5, 70])
     absent, missed_counts, steps, histories = set(), Counter(), [], {0: []}
+    incomplete_count = 0
     while not (plan := log.plan).is_final:
         assert log.head.index < 3 * rounds + 5000, "the job does not end"
         if generator.random() < 0.1:
@@ -37,6 +38,7 @@ def test_random_absences_lose_no_training_and_add_bounded_rounds(seed):
         update = log.append_round(absent, validations=validations)
         if isinstance(update, StepUpdate):
             missed_counts.update(absent)
+            incomplete_count += bool(absent)
             steps = [*steps, set(range(count)) - absent]
         elif update:
             retained_steps = histories[update.checkpoint.entry.index]
@@ -47,7 +49,9 @@ def test_random_absences_lose_no_training_and_add_bounded_rounds(seed):
         histories[log.head.index] = steps
         assert log.plan.round >= plan.round
         longest_absence = max(missed_counts.values(), default=0)
-        needs_restores = rounds <= 84 or (count < 20 and not log.settings.has_row_owners)
+        if rounds <= 84:
+            longest_absence = incomplete_count
+        needs_restores = count < 20 and not log.settings.has_row_owners
         assert log.ledger.extension_rounds <= (2 * rounds if needs_restores else longest_absence)
         new_indexes = {c.index for c in log.plan.checkpoints} - {c.index for c in plan.checkpoints}
         assert new_indexes <= {log.head.index - 1, log.head.index}

@@ -83,3 +83,13 @@ def test_the_steps_wait_only_once_for_a_worker_that_does_not_return():
         wait_count += bool(log.plan.required_mask)
         log.append_round([2])
     assert wait_count == 1 and log.finish_job([2]).missing_workers == (2,)
+
+
+@pytest.mark.parametrize("has_row_owners", [False, True])
+@pytest.mark.parametrize("rounds", [26, 40, 80])
+def test_a_short_job_repeats_two_separate_absences_without_a_wait(rounds, has_row_owners):
+    log = JobLog(48, rounds, has_row_owners=has_row_owners)
+    kills = [(rounds // 5, index, 5) for index in (1, 2)]
+    kills += [(rounds // 2, index, 4) for index in range(40, 48)]
+    assert not run_with_kills(log, kills)
+    assert not log.summarize_weights().missing_workers and log.ledger.extension_rounds <= 9

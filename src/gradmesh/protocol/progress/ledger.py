@@ -42,6 +42,7 @@ class Ledger(Struct, kw_only=True, dict=True):
         stripe_count: The size of the log since then.
         departure_count: The checkpoints that departures have caused, less those that the log's
             growth has allowed since.
+        incomplete_step_count: The steps that have lacked a member, also discarded ones.
         churn_count: The steps at which members have left. Without row owners, only the first
             absences of a few members count, and a small job has its highest `overlap_count`.
         overlap_count: Those at which a few members have left, since a step had all of them.
@@ -75,6 +76,7 @@ class Ledger(Struct, kw_only=True, dict=True):
     periodic_index: int = 0
     stripe_count: int = 0
     departure_count: int = 0
+    incomplete_step_count: int = 0
     churn_count: int = 0
     overlap_count: int = 0
     contributors: bytes = b""

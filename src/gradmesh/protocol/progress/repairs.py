@@ -55,9 +55,9 @@ def is_strict_job(ledger: Ledger, settings: ProtocolSettings) -> bool:
 class RepairPlanner:
     """Plans the repairs for a round in which the workers in `is_present` contribute.
 
-    All repairs together add at most the longest total absence of one worker. A small strict job is
-    exempt, because only a restore gives its model the right weights. So it also postpones an
-    extension for as long as a restore may become possible.
+    All repairs together add at most the longest total absence of one worker or, in a short job, the
+    steps that lacked any. A small strict job is exempt, because only a restore gives its model the
+    right weights. So it also postpones an extension for as long as a restore may become possible.
 
     Attributes:
         is_claimant: The workers for which it plans them.
@@ -76,12 +76,13 @@ class RepairPlanner:
         if settings.max_repair_ratio is not None:
             ratio = minor_ratio = settings.max_repair_ratio
         limit = int(ratio * settings.rounds)
-        self._is_exempt = self._needs_restores or settings.rounds <= _MAX_SHORT_JOB_ROUNDS
-        if not self._is_exempt:
-            # Until the end, the absence of a worker that may still return is reserved for it.
-            is_counted = workers["is_member"] if self._is_last_round else self._is_present
-            limit = min(limit, int(workers["missed_count"].max(initial=0, where=is_counted)))
-        self._absence_limit = int(workers["missed_count"].max()) - ledger.repair_rounds
+        # Until the end, the absence of a worker that may still return is reserved for it.
+        is_counted = workers["is_member"] if self._is_last_round else self._is_present
+        min_count = ledger.incomplete_step_count * (settings.rounds <= _MAX_SHORT_JOB_ROUNDS)
+        missed_counts = workers["missed_count"]
+        if not self._needs_restores:
+            limit = min(limit, int(missed_counts.max(initial=min_count, where=is_counted)))
+        self._absence_limit = int(missed_counts.max(initial=min_count)) - ledger.repair_rounds
         self._max_rounds = limit - ledger.repair_rounds
         self._max_minor_rounds = max(0, int(minor_ratio * settings.rounds) - ledger.repair_rounds)
         if ledger.has_churn:
@@ -109,7 +110,7 @@ class RepairPlanner:
     def exceeds_absence_limit(self, restore_points: Sequence[Snapshot]) -> bool:
         """Return whether a full repair would add more rounds than the longest absence allows."""
         limit = self._absence_limit
-        if self._is_exempt or self._count_full_rounds(self._model) <= limit:
+        if self._needs_restores or self._count_full_rounds(self._model) <= limit:
             return False
         snapshot = next(self.select_restore_points(restore_points, self.is_claimant), None)
         return not snapshot or self._count_full_rounds(snapshot.model) > limit
@@ -156,7 +157,7 @@ class RepairPlanner:
             if round_count > self._max_rounds:
                 continue
             limit = max(self._max_rounds, self._count_full_rounds(model))
-            if not self._is_exempt and self._count_full_rounds(snapshot.model) > limit:
+            if not self._needs_restores and self._count_full_rounds(snapshot.model) > limit:
                 continue
             if not (has_trained & ~self._is_present).any():
                 return snapshot, round_count

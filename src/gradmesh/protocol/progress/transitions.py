@@ -366,6 +366,7 @@ class _TransitionBuilder:
             absent_shards = tuple(workers["shard_index"][is_absent].tolist())
             self._count_departures(is_absent, OUTAGE_FRACTION * round_sum.weight)
             participation.record_absences(workers, parts.is_absent, ledger.round, settings)
+        ledger.incomplete_step_count += bool(absent_shards)
         ledger.overlap_count *= bool(absent_shards)
         self._update = StepUpdate(ledger.model.position, absent_shards, ledger.overrides)
         ledger.contributors = round_sum.contributors

@@ -184,12 +184,13 @@ def _check_repairs(trial: Trial, result: _Result, report: HistoryReport) -> bool
     added_rounds, membership = result.trained.round - rounds, result.membership
     report.counts["results with a repair"] += added_rounds > 0
     sizes = [len(membership.copy_version(i).members) for i in range(membership.version + 1)]
-    # A small or a short job restores each absence separately, which is exact.
-    is_short = rounds <= _MAX_SHORT_JOB_ROUNDS
-    is_small = missed_counts and (is_short or min(sizes) < MEMBERS_PER_ATTACKER)
+    # A small job restores each absence separately, which is exact.
+    is_small = missed_counts and min(sizes) < MEMBERS_PER_ATTACKER
     absence = max(missed_counts.values(), default=0)
+    if rounds <= _MAX_SHORT_JOB_ROUNDS:
+        absence = sum(bool(step.absent) for step in result.steps)
     if added_rounds > min(2 * rounds, math.inf if is_small else absence):
-        message = f"repairs added {added_rounds} rounds, but no worker missed over {absence}"
+        message = f"repairs added {added_rounds} rounds, but the absences allow only {absence}"
         report.add_finding("repair_length", message)
     is_exempt = sizes[-1] < MEMBERS_PER_ATTACKER and not _has_churn(result)
     absence = max(missed_counts[index] for index in membership.members)
