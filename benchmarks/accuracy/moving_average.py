@@ -1,6 +1,7 @@
 """Compares a continuous job's exports and result with fixed jobs, on real processes.
 
 python -m benchmarks.accuracy.moving_average [--rows N] [--positive-rate R] [--model KIND]
+    [--merchants N]
 """
 
 import argparse
@@ -9,6 +10,10 @@ import subprocess
 import sys
 import tempfile
 from pathlib import Path
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
 
 import gradmesh
 from benchmarks.local_runs import COMMAND, start_training
@@ -19,6 +24,22 @@ MODELS = {
     "mlp": 'kind = "mlp"',
     "factory": 'factory = "factorization_machine:FactorizationMachine"',
 }
+
+
+def write_rare_key_data(directory, arguments):
+    """Each merchant has its own effect on the label, and most have few rows."""
+    generator, row_count = np.random.default_rng(arguments.seed), arguments.rows * 4 // 3
+    merchants = (generator.random(row_count) ** 3.5 * arguments.merchants).astype(int)
+    numeric = generator.normal(size=(5, row_count))
+    logits = generator.normal(-3, 1.2, arguments.merchants)[merchants]
+    logits += 0.7 * numeric[0] - 0.6 * abs(numeric[1]) + 0.5 * numeric[2] * numeric[3]
+    columns = {f"feature_{index}": values for index, values in enumerate(numeric)}
+    columns["merchant"] = np.char.add("m", merchants.astype(str))
+    columns["label"] = (generator.logistic(size=row_count) < logits).astype(np.int8)
+    (directory / "shards").mkdir()
+    for index, name in enumerate(["shards/0", "shards/1", "shards/2", "holdout"]):
+        table = pa.table({key: values[index::4] for key, values in columns.items()})
+        pq.write_table(table, directory / f"{name}.parquet")
 
 
 def write_job(directory, name, model, training):
@@ -53,15 +74,19 @@ def main():
     parser.add_argument("--positive-rate", type=float, default=0.03)
     parser.add_argument("--model", choices=MODELS, default="mlp")
     parser.add_argument("--rounds", type=int, nargs="+", default=[300, 1000, 3000])
+    parser.add_argument("--merchants", type=int, help="use data with this many keys, mostly rare")
     parser.add_argument("--seed", type=int, default=7)
     arguments = parser.parse_args()
     os.environ["PYTHONPATH"], model = str(EXAMPLES), MODELS[arguments.model]
     sys.path.append(str(EXAMPLES))
     with tempfile.TemporaryDirectory() as name:
         directory, sizes = Path(name), {"worker_count": 3, "row_count": arguments.rows}
-        gradmesh.generate_dataset(
-            directory, **sizes, positive_rate=arguments.positive_rate, seed=arguments.seed
-        )
+        if arguments.merchants:
+            write_rare_key_data(directory, arguments)
+        else:
+            gradmesh.generate_dataset(
+                directory, **sizes, positive_rate=arguments.positive_rate, seed=arguments.seed
+            )
         for path, rounds in train_continuous_job(directory, model, arguments.rounds).items():
             job_path = write_job(directory, f"fixed-{rounds}", model, f"rounds = {rounds}")
             command = [*COMMAND, "train", job_path, "--output-directory", job_path.with_name("run")]

@@ -13,8 +13,10 @@ from gradmesh.optimizers.config import TrainingConfig
 from gradmesh.optimizers.schedule import compute_learning_rate
 from gradmesh.protocol import MAX_ROUNDS, GradientTask, LearnerState, ProtocolSettings, Step
 from gradmesh.provisioning.preflight import check_job
+from gradmesh.training.config import ModelConfig
 from gradmesh.training.layout import ParameterLayout, TensorSpec
 from gradmesh.training.learner import create_learner
+from gradmesh.training.mlp import MlpTrainer
 from gradmesh.training.moving_average import get_average
 from gradmesh.worker.job_worker import create_checked_trainer, create_sampler, create_worker_learner
 
@@ -120,3 +122,24 @@ def test_a_continuous_network_does_not_memorize_rare_keys(tmp_path):
                 evaluate_holdout(manifest, learner.average, tmp_path / "holdout.parquet").log_loss
             )
     assert losses[-1] < 1.01 * min(losses)
+
+
+@pytest.mark.parametrize("key_count", [10, 2**16])
+@pytest.mark.parametrize("optimizer", ["soap", "sgd"])
+def test_a_step_during_the_penalty_warmup_is_that_of_a_lower_penalty(optimizer, key_count):
+    def compute_step(l2, l2_warmup_rounds):
+        config = TrainingConfig(optimizer=optimizer, l2_warmup_rounds=l2_warmup_rounds)
+        trainer = MlpTrainer(ModelConfig(kind="mlp", l2=l2), encoding)
+        learner = create_learner(trainer, source, 1.0, config, owned_buckets=[b"\3\0\0\0"])
+        learner.load_state(LearnerState(np.ones(trainer.layout.parameter_count, np.float32) / 8))
+        gradient = learner.compute_gradient(GradientTask(0, 1, 49))
+        learner.apply_step(Step(gradient.values, 49, 0, absent_shards=[0], tables=gradient.tables))
+        return learner.get_parameters()
+
+    sizes = {"bucket_count": key_count, "categorical_count": 1, "numeric_count": 1}
+    encoding = SimpleNamespace(**sizes, positive_rate=0.5, effective_row_count=1)
+    batch = Batch(np.ones((2, 1), np.float32), np.int32([[1], [2]]), np.float32([0, 1]))
+    source = SimpleNamespace(read_batch=lambda _: batch)
+    np.testing.assert_array_equal(compute_step(0.5, 99), compute_step(0.125, 0))
+    np.testing.assert_array_equal(compute_step(0.5, 49), compute_step(0.5, 0))
+    assert (compute_step(0.5, 99) != compute_step(0.5, 0)).any()

@@ -54,7 +54,16 @@ def test_key_without_effect_is_refused(tmp_path, text):
 def test_default_penalty_grows_with_the_epochs(tmp_path, text, expected):
     job = load_text(tmp_path, text)
     encoding = FeatureEncoding(label="label", positive_rate=0.1, effective_row_count=1_024_000)
-    assert resolve_l2(job.model, job.training, object(), encoding, 10).l2 == pytest.approx(expected)
+    model, _ = resolve_l2(job.model, job.training, (), object(), encoding, 10)
+    assert model.l2 == pytest.approx(expected)
+
+
+@pytest.mark.parametrize(("text", "expected"), [("", 700), ("model.l2 = 1e-4", 0)])
+def test_default_penalty_of_a_continuous_network_has_a_warmup(tmp_path, text, expected):
+    job = load_text(tmp_path, f'training.mode = "continuous"\nmodel.kind = "mlp"\n{text}')
+    encoding = FeatureEncoding(label="label", positive_rate=0.1, effective_row_count=1_024_000)
+    _, training = resolve_l2(job.model, job.training, (), object(), encoding, 10)
+    assert training.l2_warmup_rounds == expected
 
 
 def test_overlap_is_off_by_default_and_lowers_the_default_rate(tmp_path):

@@ -35,6 +35,7 @@ class TrainingConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
         schedule: The decay of the learning rate. "constant" also disables the warm-up.
         scheduler_rounds: The rounds for each step of the user's own PyTorch scheduler.
         warmup_fraction: The fraction of `rounds` over which the learning rate rises to its peak.
+        l2_warmup_rounds: The rounds over which the penalty rises quadratically to `model.l2`.
         momentum: The decay of the first moment, for every optimizer but "sgd".
         beta2: The decay of Adam's second moment.
         epsilon: Added to the root of Adam's second moment.
@@ -67,6 +68,7 @@ class TrainingConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
     schedule: ScheduleName = "linear"
     scheduler_rounds: PositiveInt = 1
     warmup_fraction: _Fraction = 0.02
+    l2_warmup_rounds: Annotated[int, Meta(ge=0)] = 0
     momentum: _Fraction = 0.9
     beta2: _Fraction = 0.99
     epsilon: _PositiveFloat = 1e-7

@@ -23,6 +23,7 @@ from gradmesh.optimizers.rates import compute_scales, get_matrix_shape
 from gradmesh.optimizers.schedule import (
     compute_decay_factor,
     compute_learning_rate,
+    compute_penalty_factor,
     compute_schedule_factor,
     get_peak_learning_rate,
 )
@@ -189,12 +190,13 @@ class Optimizer:
     def _collect_gradients(self, step: Step) -> dict[str, FloatVector]:
         """Return the whole gradient of each tensor that is not stepped by rows."""
         gradients = self._dense_layout.split_vector(np.ascontiguousarray(step.gradient))
+        factor = compute_penalty_factor(self._config, step.position)
         for (name, l2), rows in zip(self._sparse_l2.items(), step.tables, strict=True):
             if name not in self._row_rules:
-                gradients[name] = gradient = l2 * self._tensors[name]
+                gradients[name] = gradient = factor * l2 * self._tensors[name]
                 gradient.reshape(len(gradient), -1)[rows.indexes] += rows.values
         if self._ownership and (name := self._ownership.table_name) in gradients:
-            self._ownership.suspend_penalty(gradients[name], self._tensors[name], step)
+            self._ownership.suspend_penalty(gradients[name], self._tensors[name], step, factor)
         return gradients
 
     def _compute_update(self, name: str, values: FloatVector, step: Step) -> None:
@@ -248,5 +250,5 @@ class Optimizer:
         fraction = _ROW_FLOOR_FRACTION / (1 + config.lookahead_steps / config.min_local_steps)
         floor = max(fraction * scales.floor, config.epsilon)
         weight = self._averager.step_weight if self._averager else 0.0
-        l2 = self._sparse_l2[name]
+        l2 = self._sparse_l2[name] * compute_penalty_factor(config, position)
         return RowSettings(self._step_count, rate, forgetting_rate, floor * floor, l2, weight)

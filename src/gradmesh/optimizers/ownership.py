@@ -18,10 +18,12 @@ class RowOwnership:
     l2: float
     owned_rows: Sequence[bytes]
 
-    def suspend_penalty(self, gradient: FloatVector, table: FloatVector, step: Step) -> None:
+    def suspend_penalty(
+        self, gradient: FloatVector, table: FloatVector, step: Step, penalty_factor: float
+    ) -> None:
         """Without its owner's gradient, an adaptive optimizer would soon shrink a row to zero."""
         if len(rows := self.list_absent_rows(step)):
-            gradient[rows] -= self.l2 * table[rows]
+            gradient[rows] -= penalty_factor * self.l2 * table[rows]
 
     def list_absent_rows(self, step: Step) -> NDArray[np.int32]:
         indexes = (index for index in step.absent_shards if index < len(self.owned_rows))

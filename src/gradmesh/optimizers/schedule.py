@@ -59,6 +59,12 @@ def compute_decay_factor(config: TrainingConfig, schedule_round: int) -> float:
     return decays[config.schedule]
 
 
+def compute_penalty_factor(config: TrainingConfig, schedule_round: int) -> float:
+    """Return the penalty of `schedule_round` as a fraction of `model.l2`."""
+    fraction = min(1.0, (schedule_round + 1) / (config.l2_warmup_rounds + 1))
+    return fraction * fraction
+
+
 def sample_schedule_factors(config: TrainingConfig) -> tuple[float, ...]:
     """Return `ProtocolSettings.rate_factors`: the factor in the middle of each part."""
     count = min(config.rounds, _MAX_SAMPLE_COUNT)

@@ -211,7 +211,7 @@ def _plan_model(
             check_use_of_weights(trainer, encoding)
     layout = trainer.layout
     training = _resolve_training(manifest, document.get("training", {}), layout)
-    model = resolve_l2(job.model, training, trainer, encoding, len(shards))
+    model, training = resolve_l2(job.model, training, given_keys, trainer, encoding, len(shards))
     manifest = replace(
         manifest,
         job=replace(job, model=model, training=training),

@@ -2,6 +2,8 @@
 
 from abc import ABC, abstractmethod
 from collections.abc import Iterable, Mapping, Sequence
+from copy import copy
+from typing import Self
 
 import numpy as np
 
@@ -27,6 +29,14 @@ class BuiltInTrainer(ABC):
         is_sparse = self._table.shape[0] >= MIN_SPARSE_ROW_COUNT
         self.layout = ParameterLayout(tensors, self.table_names if is_sparse else ())
         self.penalty = L2Penalty(self.layout, l2)
+
+    def scale_penalty(self, factor: float) -> Self:
+        """Return a trainer whose penalty is `factor` times this one's."""
+        if factor == 1:
+            return self
+        trainer = copy(self)
+        trainer.penalty = L2Penalty(self.layout, factor * self.penalty.l2)
+        return trainer
 
     def compute_gradient(self, parameters: FloatVector, batch: Batch) -> tuple[float, FloatVector]:
         penalty, gradient = self.penalty.compute_gradient(parameters)

@@ -11,6 +11,7 @@ from gradmesh.data.batch import Batch, BatchSource, split_batch
 from gradmesh.data.validation import Split
 from gradmesh.optimizers import Optimizer
 from gradmesh.optimizers.ownership import RowOwnership
+from gradmesh.optimizers.schedule import compute_penalty_factor
 from gradmesh.protocol import (
     Gradient,
     GradientTask,
@@ -180,6 +181,8 @@ class _MinibatchLearner(Optimizer):
         if not batches:
             return Gradient(None, 0.0, limit.finish_task(), self._weight, rate)
         timely = limit.iterate_batches(batches)
+        if isinstance(trainer, BuiltInTrainer):
+            trainer = trainer.scale_penalty(compute_penalty_factor(self._config, task.position))
         if self._is_sparse and isinstance(trainer, BuiltInTrainer):
             loss, total, rows = trainer.compute_sparse_gradient(model, timely)
             return Gradient(total, loss, limit.finish_task(), self._weight, rate, tables=[rows])

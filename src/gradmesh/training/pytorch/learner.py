@@ -12,7 +12,7 @@ from torch import Tensor
 from gradmesh.arrays import FloatVector
 from gradmesh.data.batch import Batch, BatchSource
 from gradmesh.optimizers import Optimizer
-from gradmesh.optimizers.schedule import compute_learning_rate
+from gradmesh.optimizers.schedule import compute_learning_rate, compute_penalty_factor
 from gradmesh.protocol import Gradient, GradientTask, LearnerState, Step, override_table
 from gradmesh.training.config import TrainingConfig
 from gradmesh.training.pytorch.flat_module import FlatModule, find_embeddings
@@ -113,7 +113,8 @@ class ModuleLearner:
             loss = self._run_passes(self._time_limit.read_batches(task), task)
         end_index = self._time_limit.finish_task()
         penalty = replica.gradient_sum.add_penalty(
-            self._l2, includes_tables=not isinstance(replica, BuiltInReplica)
+            self._l2 * compute_penalty_factor(self._config, task.position),
+            includes_tables=not isinstance(replica, BuiltInReplica),
         )
         replica.finish_body()
         edits = compute_difference(settings, replica.program.current)
