@@ -60,7 +60,8 @@ against the fault-free average, in 12 random jobs of `benchmarks/accuracy/absenc
 The model recovers, but its average still has the models that had forgotten the worker. So with a custom model the ledger also keeps each worker's part of the average, and names it below 0.98.
 Restarting the average at each return would have kept the planned rule, but under churn it would never span more than a few rounds. The result is not averaged, so this limit ends with the job.
 
-The plan also ended a debt after one data window. The log has no clock, so that is not built. It matters only for an absence that is longer than the window.
+The plan also ended a debt after one data window. The log has no clock, but each entry has the upper quartiles of the workers' times for a step and for a gradient.
+Their sum omits the exchange, so it errs toward naming the worker for longer. The shard's own times would be exact, but need a report from each worker and a stored history of its newest row.
 
 ## The export
 

@@ -69,6 +69,7 @@ class Job(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
             rounds=self.training.rounds,
             is_continuous=self.training.is_continuous,
             decay_rounds=self.training.decay_rounds,
+            window=self.data.window,
             learning_rate=get_peak_learning_rate(self.training),
             local_steps=self.training.min_local_steps,
             batch_size=self.training.batch_size,

@@ -133,6 +133,18 @@ def test_a_continuous_worker_has_its_weight_after_as_many_steps_as_it_missed(
     assert not log.plan.weight_factors and not log.events
 
 
+def test_a_continuous_worker_has_its_weight_once_it_has_been_back_for_the_window():
+    log, times = create_continuous_log(), {"compute_seconds": 1.5, "delay_seconds": 0.5}
+    log.append_amendment("set", overrides={"data.window": "5m"})
+    log.append_rounds(500, **times)
+    for absent_count in (1000, 1):
+        log.append_rounds(absent_count, absent=[1], **times)
+        log.append_rounds(149, **times)
+        assert log.summarize_weights().missing_workers == (1,)
+    log.append_round(**times)
+    assert log.summarize_weights().missing_workers == ()
+
+
 def test_the_weight_in_an_unknown_model_is_that_in_its_average_until_the_result():
     log = create_continuous_log(has_row_owners=False)
     log.append_rounds(1000)

@@ -1,29 +1,18 @@
 """The `[data]` table of a job. Imports neither NumPy nor PyArrow, so that jobs load quickly."""
 
 import math
-import re
 from typing import Annotated, Literal
 
 import msgspec
 
+from gradmesh.durations import parse_duration
+
 DEFAULT_BUCKET_LIMIT = 2**20
-_DURATION = re.compile(r"([0-9]{1,9}(?:\.[0-9]+)?) ?([smhdw])")
-_UNIT_SECONDS = {"s": 1, "m": 60, "h": 3600, "d": 86_400, "w": 604_800}
 
 
 def normalize_name(name: str) -> str:
     """Return the form in which column names are compared."""
     return name.strip().casefold()
-
-
-def parse_duration(key: str, text: str) -> float:
-    """Return the seconds in `text`, the value of the job's `key`, or raise ValueError."""
-    if not (match := _DURATION.fullmatch(text.strip())):
-        raise ValueError(
-            f'{key} = "{text}" is not a duration; write a number and one of the units s, m, h, d '
-            'and w, such as "30d"'
-        )
-    return float(match[1]) * _UNIT_SECONDS[match[2]]
 
 
 class DataConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):

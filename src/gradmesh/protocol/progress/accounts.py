@@ -51,6 +51,7 @@ ACCOUNT_TYPE = np.dtype(
         ("recent_deficit", "<f8"),  # Discounted by `RECENT_DISCOUNT` in each step.
         ("initial_deficit", "<f8"),  # As `deficit`, for the steps before it was expected.
         ("average_deficit", "<f8"),  # Its absence from the moving average of a continuous job.
+        ("present_seconds", "<f8"),  # In such a job, the time of its steps since its last absence.
         ("clipped_weight", "<f8"),  # A moving average of what the clip has removed.
         ("clipped_rate", "<f8"),  # The same as a sum of rates, and not discounted.
         ("validation_loss", "<f8"),  # Its latest, and that of the best version on the same rows.

@@ -7,6 +7,7 @@ from gradmesh.protocol.consensus.members import Amendment, Membership
 from gradmesh.protocol.progress.accounts import ModelProgress
 from gradmesh.protocol.progress.ledger import Ledger
 from gradmesh.protocol.progress.participation import Participation
+from gradmesh.protocol.wire.entries import RoundSum
 from gradmesh.protocol.wire.settings import Overrides, ProtocolSettings
 
 ROUNDS_KEY = "training.rounds"
@@ -43,15 +44,23 @@ def compute_average_span(decay_rounds: int, step_count: int) -> float:
 
 
 def cancel_debts(
-    previous: ModelProgress, model: ModelProgress, parts: Participation, settings: ProtocolSettings
+    previous: ModelProgress,
+    model: ModelProgress,
+    parts: Participation,
+    round_sum: RoundSum,
+    settings: ProtocolSettings,
 ) -> ModelProgress:
     """In a continuous job, each step of a worker cancels one that it has missed.
 
+    Steps for a whole data window cancel all. The log has only a lower bound on a step's time.
     Debts count steps. An unknown model may have forgotten the worker meanwhile, so its moving
     average lacks that worker for longer: journal/continuous-jobs.md.
     """
     accounts = model.copy_accounts()
     debts = previous.accounts["debt"] + parts.is_absent - parts.is_contributing
+    accounts["present_seconds"] += round_sum.delay_seconds + round_sum.compute_seconds
+    accounts["present_seconds"] *= ~parts.is_absent
+    debts *= accounts["present_seconds"] < settings.window_seconds
     accounts["debt"], accounts["missed_rate"] = np.maximum(debts, 0), 0
     if not settings.has_row_owners:
         span = compute_average_span(settings.decay_rounds, model.step_count)

@@ -383,7 +383,7 @@ class _TransitionBuilder:
             ignores_late_returns=ledger.ignores_late_returns(settings),
         )
         if settings.is_continuous:
-            model = steering.cancel_debts(ledger.model, model, parts, settings)
+            model = steering.cancel_debts(ledger.model, model, parts, round_sum, settings)
         ledger.model = model
 
     def _count_departures(self, is_absent: Flags, max_weight: float) -> None:

@@ -1,10 +1,13 @@
 """The settings that every worker of a job must share. docs/configuration.md describes each."""
 
+import math
 from collections.abc import Mapping
 from typing import Annotated, Literal, TypeVar
 
 from msgspec import Meta, Struct, field
 from msgspec.structs import replace
+
+from gradmesh.durations import parse_duration
 
 Counter = Annotated[int, Meta(ge=0, lt=2**31)]
 Count = Annotated[int, Meta(ge=0, lt=2**62)]
@@ -104,6 +107,7 @@ class ProtocolSettings(Struct, frozen=True, kw_only=True):
         is_continuous: Whether the rate is constant until the last `decay_rounds`, and no absence
             is repaired.
         decay_rounds: The rounds that remain after a "finish" amendment.
+        window: The job's `data.window`.
         learning_rate: The peak rate. Only its ratio to an override is used.
         validation_rounds: The rounds between two validations, or 0 for a job that runs in full.
         validation_warmup_rounds: A version up to this position needs more evidence to stay best.
@@ -127,6 +131,7 @@ class ProtocolSettings(Struct, frozen=True, kw_only=True):
     local_steps: int = 1
     is_continuous: bool = False
     decay_rounds: int = 1
+    window: str | None = None
     learning_rate: float = 1.0
     validation_rounds: int = 0
     validation_warmup_rounds: int = 0
@@ -157,12 +162,17 @@ class ProtocolSettings(Struct, frozen=True, kw_only=True):
             self,
             rounds=int(overrides.get("training.rounds", self.rounds)),
             decay_rounds=int(overrides.get("training.decay_rounds", self.decay_rounds)),
+            window=overrides.get("data.window", self.window),
             local_steps=int(overrides.get("training.local_steps", self.local_steps)) * stride,
             batch_size=batch_size // stride,
             learning_rate=float(overrides.get("training.learning_rate", self.learning_rate)),
             max_repair_ratio=overrides.get("training.max_repair_ratio", self.max_repair_ratio),
             network=override_table(self.network, "network", overrides),
         )
+
+    @property
+    def window_seconds(self) -> float:
+        return math.inf if self.window is None else parse_duration("data.window", self.window)
 
     @property
     def horizon_rounds(self) -> int:
