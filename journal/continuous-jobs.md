@@ -45,7 +45,27 @@ A fifth of the upper limit was not enough: u rose by 4% within 4,000 rounds, and
 | Fixed, 500 and 2,000 rounds | 0.0867, 0.0864 | 0.3970, 0.4052 | 0.1926, 0.1996 | 0.4345, 0.4650 |
 
 0.5 still overfits u, and 0.7 removes the embeddings of w. The price is about 0.5% on c, and on t about 2% against a fixed job that ends at just the right time.
-A penalty that grows with the epochs would avoid that, but the trainers and the row optimizer take it as a constant. Logistic models did not overfit, and keep their default.
+Logistic models did not overfit, and keep their default.
+
+### Its warm-up
+
+That price was larger than I had measured: up to 4% in the first epochs, where nothing can be memorized yet. A shard of terabytes never leaves those.
+These are the export's largest excess over the fixed job of the same length, at rounds 300, 500, 1,000, 2,000 and 4,000. The five data sets are new ones, with 30,000 to 300,000 merchants.
+
+| The penalty reaches its value | 150,000 rows | 300,000 | 600,000 | 1,200,000 | 2,400,000 |
+|---|---|---|---|---|---|
+| At once | +0.1% | +1.4% | +4.1% | +3.3% | +3.0% |
+| In a step after 1 epoch | -0.4% | +1.2% | +3.8% | Not run | +2.0% |
+| Linearly in 4 epochs | -0.6% | +0.4% | +3.0% | +1.6% | +1.3% |
+| Quadratically in 3 | -0.5% | +0.5% | +3.2% | +1.7% | +1.4% |
+| Quadratically in 6 | -1.5% | -0.2% | +1.0% | +1.1% | -0.2% |
+| Quadratically in 9 | -1.2% | +1.2% | +0.7% | 0.0% | -0.1% |
+| Quadratically in 14 | +7.0% | +4.8% | 0.0% | +2.6% | +0.8% |
+| With the fourth power in 6 | -1.2% | +5.8% | +1.0% | +2.6% | +2.5% |
+
+I chose 7 epochs, and checked that on other data with real processes. The loss at round 4,000 was never higher than without a warm-up, so the penalty undoes early memorization.
+On data that never changes, the export's loss now rises by up to 3.5% between the second epoch and the end of the warm-up, to about the level that it had before.
+I had guessed that the penalty must be complete by the second epoch, and my first four schedules all were too fast.
 
 ## Absences
 

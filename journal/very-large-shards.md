@@ -28,4 +28,6 @@ Scaling the sample's counts up would have broken the detection of identifiers, w
 
 A new file still costs one whole segment, because the partition and the position in it depend on the shard's size. Assigning row groups by a hash would keep
 most of a segment, but the segment's number would still move with the row count, unless an epoch no longer had each row once.
+Of 53 s for a new file on four busy cores, 16 were the two scans that show it to be complete, 7 the listing and its validation, 3 the plan, and 24 the segment of 32M rows.
+Alone, that segment takes 18 s on one core and 13 s on four. I blamed the GIL, which the cache's writer takes for each block of 32 rows. A vectorized checksum gave 12.5 to 14.7 s against 13.3, so I removed it.
 Above 2^30 rows, a burst of positives within a mixed row group is no longer spread over the segments.
