@@ -48,6 +48,8 @@ A later profile, with 4 workers on 3 busy cores, had DDP at 24 to 26 ms with 11 
 Two experiments bound what is left. Without stripes, which sent 13 packets a worker for a total of 150 KB, the event loop had 5.8 ms. Without any sync either, a round took 28 to 31 ms, which is still above DDP.
 The 3.3 ms that the loop's thread adds are spread over the write checks, the report and the loader's random streams, none above 0.6 ms. So no change in `pytorch/` can meet the goal, and I made none.
 
+A third profile, of the time with the GIL, was as flat. The largest item that gradmesh adds on the loop's thread is the check for writes, at 8%, and on the event loop the wake-up of other threads and the socket writes, at a sixth each.
+
 ## Memory
 
 The sparse 40M loop with `SparseAdam` peaks at 1.0 GiB in its rounds, at 1.6 with the final checkpoint, and at 1.8 after a restart. It computes again 9 s after its start.
@@ -56,3 +58,5 @@ A dense 40M loop with Adam peaks at 2.3 to 2.5 GiB, and at 3.0 to 3.4 after a re
 `own_loop dense mesh --workers 3` peaked at 2,707 to 2,784 MiB, against 1,218 under DDP. One cause was the `grad` that a parameter has between steps, which was filled with -0.0 and so took 160 MB although most loops discard it.
 Now only its first 4,096 values are written, and the other pages are never mapped: 2,557 to 2,658 MiB. Of the rest, PyTorch, the model, Adam and the gradients have 970. Two retained pushes, two totals and free blocks of the pool have about 1,050, and a checkpoint's copy has 480.
 Views instead of that copy would be wrong if the loop wrote to `optimizer.state` while the file is written.
+At a peak of 2,570 MiB, the pool had four or five vectors of 160 MB in use, and 270 to 590 MB free. A round needs two of the free blocks again while the checkpoint is written, so releasing them cannot reach 2 GiB.
+That needs one retained push and one total instead of two, or 16 bits, which cost accuracy on unscaled features.

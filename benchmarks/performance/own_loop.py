@@ -18,6 +18,7 @@ import torch
 from torch import distributed, nn
 from torch.utils.data import DataLoader
 
+from gradmesh.client.export import export_model
 from gradmesh.provisioning.provision import provision_job
 from gradmesh.pytorch import MeshOptimizer
 
@@ -106,6 +107,10 @@ def main():
             process.start()
         for process in processes:
             process.join()
+        if arguments.system == "mesh":
+            started_at = time.perf_counter()
+            export_model(Path(name, "state-0"), Path(name, "model.safetensors"))
+            print(f"export: {time.perf_counter() - started_at:.2f} s")
     print(f"peak memory: {resource.getrusage(resource.RUSAGE_CHILDREN).ru_maxrss // 1024} MiB")
 
 

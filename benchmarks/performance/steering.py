@@ -1,4 +1,4 @@
-"""Times `export`, `set`, `members remove` and `finish` on a deployed continuous job.
+"""Times the commands of a deployed continuous job, also through a proxy, and a warm start.
 
 python -m benchmarks.performance.steering           # the default model
 python -m benchmarks.performance.steering --large   # examples/fraud_model.py, 40M parameters
@@ -20,6 +20,7 @@ from pathlib import Path
 import gradmesh
 from benchmarks.local_runs import COMMAND, sum_field
 from benchmarks.performance.large_model import EXAMPLE
+from tests.transport.test_proxy import start_proxy
 
 
 def provision_job(arguments):
@@ -34,8 +35,17 @@ def provision_job(arguments):
     tables += '[training]\nmode = "continuous"\n'
     if arguments.large:
         tables += 'local_steps = 8\n[model]\nfactory = "fraud_model:create_trainer"\nl2 = 2e-4\n'
+    else:
+        tables += "[model]\n"
     job_path.write_text(job_path.read_text() + tables)
-    subprocess.run([*COMMAND, "provision", job_path, "--output-directory", "kits"], check=True)
+    print(f"provision: {time_command('provision', job_path, '--output-directory', 'kits'):.2f} s")
+    return job_path
+
+
+def measure_warm_start(job_path):
+    job_path.write_text(job_path.read_text() + 'initial = "../state-0/model.safetensors"\n')
+    seconds = time_command("provision", job_path, "--output-directory", "next-kits")
+    print(f"provision with model.initial: {seconds:.2f} s")
 
 
 def start_worker(index, shard_path, cores):
@@ -84,7 +94,7 @@ def measure_job(workers, arguments):
     while not get_round():
         time.sleep(1)
     time_command(*export)
-    commands = {"nothing": (), "export": export}
+    commands = {"nothing": (), "export": export, "status": ("status", "kits")}
     paces, durations = ({name: [] for name in commands} for _ in range(2))
     for _ in range(arguments.repeats):
         print_resources(workers[0])
@@ -98,6 +108,8 @@ def measure_job(workers, arguments):
             f"{name}: {statistics.median(durations[name] or [0]):.2f} s each, {ratio:.3f} of the "
             f"pace; rounds a second: {', '.join(f'{pace:.2f}' for pace in paces[name])}"
         )
+    with start_proxy() as proxy:
+        print(f"export through a proxy: {time_command('--proxy', proxy.address, *export):.2f} s")
     for command in (
         ("set", "kits", "learning_rate=0.01", "decay_rounds=10"),
         ("members", "remove", "kits", str(len(workers) - 1)),
@@ -119,12 +131,13 @@ def main():
     os.sched_setaffinity(0, [command_core])
     os.environ["PYTHONPATH"] = str(EXAMPLE.parent)
     with tempfile.TemporaryDirectory() as directory, chdir(directory), ExitStack() as stack:
-        provision_job(arguments)
+        job_path = provision_job(arguments)
         shards = enumerate(sorted(Path("data/shards").iterdir()))
         workers = [start_worker(index, path, worker_cores) for index, path in shards]
         for worker in workers:
             stack.callback(worker.kill)
         measure_job(workers, arguments)
+        measure_warm_start(job_path)
 
 
 if __name__ == "__main__":
