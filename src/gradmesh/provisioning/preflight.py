@@ -210,7 +210,7 @@ def _plan_model(
         if job.data.weight_column:
             check_use_of_weights(trainer, encoding)
     layout = trainer.layout
-    training = _resolve_training(manifest, document.get("training", {}), layout)
+    training = _resolve_training(manifest, given_keys := document.get("training", {}), layout)
     model, training = resolve_l2(job.model, training, given_keys, trainer, encoding, len(shards))
     manifest = replace(
         manifest,
