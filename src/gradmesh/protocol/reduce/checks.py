@@ -113,8 +113,8 @@ class SumChecker:
 
     def receive_push(self, push: Push, history: SumHistory) -> None:
         """Answer the requests in the votes of a child's push, or prepare to relay the answers."""
-        is_dialed = bool(self._links.get_link(push.sender).state.subtree)
-        link = self._links.get_link(push.sender, is_dialed=is_dialed)
+        links = (self._links.get_link(push.sender, is_dialed=value) for value in (False, True))
+        link = max(links, key=lambda link: link.pushed_at)
         for requester, vote in push.votes.items():
             known = self._answers.get(requester)
             if (

@@ -114,17 +114,17 @@ def create_case(
 
 
 def create_control_case(
-    case: FuzzCase, amendment_count: int | None = None, *, restores_start: bool = False
+    case: FuzzCase, amendment_count: int | None = None, *, is_provisioned: bool = False
 ) -> FuzzCase:
     """Return the same job without faults, and with the first amendments, or all, at its start.
 
-    Only with `restores_start` are its added workers certain to be in the model's first step.
+    With `is_provisioned`, the job begins with the resulting members, so its first step has them.
     """
     amendments = [(0.0, amendment) for _, amendment in case.scenario.amendments[:amendment_count]]
-    if restores_start:
-        restore = Amendment(len(amendments) + 1, "restore", case.scenario.members[0])
-        amendments.append((0.5, restore))
     scenario = dataclasses.replace(case.scenario, faults=faults.FaultPlan(), amendments=amendments)
+    if is_provisioned:
+        members = list(scenario.create_membership(len(amendments)).members.values())
+        scenario = dataclasses.replace(scenario, members=members, amendments=[])
     return dataclasses.replace(case, scenario=scenario, triggered_faults=())
 
 

@@ -134,7 +134,7 @@ def _check_weights(trial: Trial, result: _Result, is_repaid: bool, report: Histo
     changes = [item for item in result.membership.amendments if item.action != "waive"]
     # After a repair, the first step of the model can have the added workers.
     is_restarted = bool(result.membership.list_added_workers()) and not result.trained.added_workers
-    control = Trial(create_control_case(trial.case, len(changes), restores_start=is_restarted))
+    control = Trial(create_control_case(trial.case, len(changes), is_provisioned=is_restarted))
     control.run_until_finished()
     control_result = find_result(control)
     assert control_result is not None
