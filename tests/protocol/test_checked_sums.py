@@ -14,8 +14,9 @@ from gradmesh.protocol.overlay.links import LinkTable
 from gradmesh.protocol.reduce import checks, summing
 from gradmesh.protocol.reduce.checks import check_inputs
 from gradmesh.protocol.reduce.clip_state import ClipState, ClipSummary, advance_clip_state
-from gradmesh.protocol.reduce.summaries import attach_averages, summarize_sum
-from gradmesh.protocol.wire.pushes import FailedCheck, SumSummary
+from gradmesh.protocol.reduce.summaries import SumHistory, attach_averages, summarize_sum
+from gradmesh.protocol.wire.messages import Packet, Submission
+from gradmesh.protocol.wire.pushes import FailedCheck, Push, SumSummary
 from gradmesh.simulation.faults import FaultPlan
 from gradmesh.simulation.signer import KeyedHashSigner
 from gradmesh.simulation.simulator import Simulator
@@ -29,7 +30,7 @@ from tests.protocol.cluster import (
     run_to_position,
     run_until,
 )
-from tests.protocol.parents import CONTEXT, TERM, create_push, list_inputs, sum_pushes
+from tests.protocol.parents import CONTEXT, TERM, create_push, list_inputs, sign_vote, sum_pushes
 from tests.simulation.attacked_jobs import run_attack
 
 LEADER, LIAR = 0, 1
@@ -156,6 +157,20 @@ def test_a_worker_expects_answers_only_to_its_own_requests(monkeypatch, incarnat
         if incarnation is not None:
             checker.complete_vote(Vote(TERM, head, LIAR, incarnation=incarnation))
     assert bool(logs) == accuses
+
+
+@pytest.mark.parametrize("is_dialed", [False, True])
+def test_an_answer_takes_the_link_of_the_push_although_its_child_has_left(is_dialed):
+    links, history = LinkTable(1, 1.0), SumHistory(1)
+    history.head, history.inputs = CONTEXT.head, [create_push(1, LEADER)]
+    vote = Vote(TERM, CONTEXT.head, 1, checked_aggregator=1)
+    push = Push(CONTEXT.head, (sign_vote(2, vote),))
+    link = links.get_link(2, is_dialed=is_dialed)
+    link.receive_packet(Packet(2, 1, CONTEXT.head, 0, (Submission(push),)), 0.0)
+
+    checks.SumChecker(1, KeyedHashSigner(1), 1, links, [].append).receive_push(push, history)
+
+    assert list(links.due_links) == [link]
 
 
 def test_lying_children_change_no_honest_weight_and_fail_no_audit():

@@ -81,7 +81,6 @@ class RoundKeeper:
         if election.term == self.roles.term:
             return
         self.roles.resign_leadership()
-        self.roles.watchdog.end_term(parts.log.head, now)
         suspects = self.roles.router.suspects if self.roles.term > parts.log.head.term else set()
         parts.committer.update_state(certificate=election.certificate)
         is_first = hard_state.is_new and not parts.log.head.index

@@ -29,7 +29,6 @@ from gradmesh.protocol.wire.messages import (
 )
 
 _REPEATED_ACKNOWLEDGMENT_COUNT = 64
-_TIMED_PROBE_COUNT = 8
 # A delayed message of these types must not replace a later one.
 _ORDERED_TYPES = (PeerState, Submission, Proposal, StripeState)
 UNKNOWN_STATE = PeerState(term=-1)
@@ -43,7 +42,6 @@ class Link:
         asked_at: The time of the oldest unanswered probe. It is -inf after a failed dial.
         is_needed: Whether this worker has had a use for it, other than gossip, in this tick.
         needed_at: When either end last had one.
-        round_trip_seconds: The time until the latest answered probe had its answer.
         receiving_at: When a part of a large packet last arrived.
         pushed_at: When a push last arrived, of any round.
         vector_delivered_at: When the peer last acknowledged the latest packet with a vector.
@@ -56,8 +54,7 @@ class Link:
         self.heard_at = self.sent_at = self.receiving_at = self.needed_at = -math.inf
         self.pushed_at = self.vector_delivered_at = -math.inf
         self.asked_at = self.retry_at = math.inf
-        self.retry_seconds = self.round_trip_seconds = 0.0
-        self.probe_times: deque[tuple[int, float]] = deque(maxlen=_TIMED_PROBE_COUNT)
+        self.retry_seconds = 0.0
         self.needs_probe = self.needs_packet = self.is_needed = False
         self._sequence = self._vector_sequence = 0
         self._sent_head = EntryId()
@@ -105,9 +102,6 @@ class Link:
         self._incarnation, self.heard_at = packet.incarnation, now
         if packet.is_probe:
             self._answer, self.needs_packet = (packet.sequence, not packet.is_overtaking), True
-        for sequence, sent_at in self.probe_times:
-            if sequence == packet.answered:
-                self.round_trip_seconds = now - sent_at
         if packet.answered or packet.acknowledged:
             self.asked_at = math.inf
         for sequence in packet.acknowledged:
@@ -294,7 +288,6 @@ class LinkTable:
                     link.needed_at = now
                 if packet.is_probe:
                     link.asked_at = min(link.asked_at, now)
-                    link.probe_times.append((packet.sequence, now))
                 if packet.messages:
                     is_used = link.is_needed or link.state.is_pulling
                     link.retry_seconds = retry_seconds if is_used else self.timeout_seconds / 2

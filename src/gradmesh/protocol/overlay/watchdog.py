@@ -106,10 +106,7 @@ class Watchdog:
         if self._behind_key != (parent, head):
             self._behind_key, self._behind_at = (parent, head), now
         network = self._network
-        # An entry follows only once the parent has learned this worker's head.
-        timeout = network.link_timeout_seconds
-        silent_seconds = min(max(timeout / 2, 2 * parent.round_trip_seconds), timeout)
-        is_silent = now >= max(self._behind_at, parent.receiving_at) + silent_seconds
+        is_silent = now >= max(self._behind_at, parent.receiving_at) + network.link_timeout_seconds
         if is_silent and self._election.roster.is_defended:
             self._router.suspect_parent()
         seconds = network.start_timeout_seconds + self._timeouts.leader_seconds
@@ -117,12 +114,6 @@ class Watchdog:
         if self._election.roster.view_change_count > 1 and now >= self._behind_at + seconds:
             self._record_timeout(network.start_timeout_seconds)
             self._election.request_view_change(present_mask)
-
-    def end_term(self, head: EntryId, now: float) -> None:
-        """Back off with the workers that ended the term, if this one's entry was as late."""
-        is_behind = self._behind_key == (self._router.parent, head)
-        if is_behind and now >= self._behind_at + self._network.start_timeout_seconds:
-            self._record_timeout(self._network.start_timeout_seconds)
 
     def check_stranded_workers(self, mask: int) -> bool:
         """For the leader, in each tick. Return whether one has been in `mask` too long to start."""
