@@ -52,6 +52,7 @@ class Aggregator:
         inbox, link, self.deadline = self._inbox, self._router.parent, math.inf
         if link is None or self._is_summing or not (inbox.voted_mask or inbox.has_late_vote):
             return
+        inbox.set_ancestors(self._router.path)
         is_first = self._round != (link.peer, inbox.context.head)
         if not is_first and inbox.revision == self._revision:
             return

@@ -18,6 +18,7 @@ from gradmesh.protocol.reduce.validity import (
 from gradmesh.protocol.wire.actions import ActionSink, Compute, Log
 from gradmesh.protocol.wire.entries import EntryId
 from gradmesh.protocol.wire.masks import create_mask
+from gradmesh.protocol.wire.messages import Path
 from gradmesh.protocol.wire.pushes import Push, Vote
 from gradmesh.protocol.wire.signatures import Signer, sign_statement
 from gradmesh.protocol.wire.vectors import Vector, release_packet
@@ -58,7 +59,8 @@ class Inbox:
         self._verified: dict[int, Push] = {}
         self._own: tuple[Vote, Vector | None] = _NO_VOTE, None
         self._is_verifying = False
-        self._duplicate_mask = self.pinned_mask = self.revision = 0
+        self._path: Path = None
+        self._ancestor_mask = self._duplicate_mask = self.pinned_mask = self.revision = 0
         self.start_round(context, now)
 
     @property
@@ -116,13 +118,22 @@ class Inbox:
         mask = create_mask(i for push in pushes for i, vote in push.votes.items() if vote.total)
         return mask | bool(self._own[0].total) << self._index
 
+    def set_ancestors(self, path: Path) -> None:
+        """A push that has an ancestor's vote is left out, because that one would drop the sum."""
+        if path != self._path:
+            self._path, previous, mask = path, self._ancestor_mask, create_mask(path or ())
+            self._ancestor_mask = mask
+            masks = (push.mask for push in self._verified.values())
+            self.revision += any(bool(item & mask) != bool(item & previous) for item in masks)
+
     def list_pushes(self, parent: int, children: Container[int]) -> list[Push]:
         """The first is the own one. A worker that has left may be pushing to another parent."""
         (vote, vector), head = self._own, self.context.head
         vote = self._checker.complete_vote(replace(vote, parent=parent))
         envelope = sign_statement(self.signer, self._index, vote)
         pushes = (p for i, p in self._verified.items() if p.head == head or i in children)
-        inputs = [Push(head, (envelope,), vector), *pushes]
+        inputs = [Push(head, (envelope,), vector)]
+        inputs += (push for push in pushes if not push.mask & self._ancestor_mask)
         is_clipping = self.context.roster.is_defended and len(inputs) > 1
         return attach_averages(inputs, self.history.averages) if is_clipping else inputs
 

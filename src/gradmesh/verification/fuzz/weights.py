@@ -181,6 +181,9 @@ def _check_repairs(trial: Trial, result: _Result, report: HistoryReport) -> bool
     """Return whether the repairs have reached their bound."""
     rounds = trial.case.scenario.settings.rounds
     missed_counts = Counter(index for step in result.steps for index in step.absent)
+    # A worker that has never reported its empty shard counts as absent from every step.
+    for index in trial.case.empty_workers.intersection(result.trained.missing_workers):
+        missed_counts[index] = len(result.steps)
     added_rounds, membership = result.trained.round - rounds, result.membership
     report.counts["results with a repair"] += added_rounds > 0
     sizes = [len(membership.copy_version(i).members) for i in range(membership.version + 1)]
