@@ -180,10 +180,9 @@ def _compute_loss_ratio(model: FloatVector, expected: FloatVector, indexes: list
 def _check_repairs(trial: Trial, result: _Result, report: HistoryReport) -> bool:
     """Return whether the repairs have reached their bound."""
     rounds = trial.case.scenario.settings.rounds
-    missed_counts = Counter(index for step in result.steps for index in step.absent)
     # A worker that has never reported its empty shard counts as absent from every step.
-    for index in trial.case.empty_workers.intersection(result.trained.missing_workers):
-        missed_counts[index] = len(result.steps)
+    unreported = trial.case.empty_workers.intersection(result.trained.missing_workers)
+    missed_counts = Counter(index for step in result.steps for index in step.absent | unreported)
     added_rounds, membership = result.trained.round - rounds, result.membership
     report.counts["results with a repair"] += added_rounds > 0
     sizes = [len(membership.copy_version(i).members) for i in range(membership.version + 1)]
@@ -191,7 +190,7 @@ def _check_repairs(trial: Trial, result: _Result, report: HistoryReport) -> bool
     is_small = missed_counts and min(sizes) < MEMBERS_PER_ATTACKER
     absence = max(missed_counts.values(), default=0)
     if rounds <= _MAX_SHORT_JOB_ROUNDS:
-        absence = sum(bool(step.absent) for step in result.steps)
+        absence = sum(bool(step.absent | unreported) for step in result.steps)
     if added_rounds > min(2 * rounds, math.inf if is_small else absence):
         message = f"repairs added {added_rounds} rounds, but the absences allow only {absence}"
         report.add_finding("repair_length", message)
