@@ -49,3 +49,6 @@ They were measured with all 32 cores of an idle machine, or have no benchmark of
 - A worker's first start encoded a million rows of 15 columns in 0.6 s from Parquet and in 1.5 s from gzip CSV, plus about 1 s for a text identifier.
 - `time_to_target DIRECTORY --seed 7 --targets 0.03918 --jobs "training.rounds=128;training.batch_size=2048"`: every worker stayed within 1% of tuned central Adam after 14.0 to 15.6 s in three runs.
 - `long_task --data-set`: the five public sets ended from 0.2% below to 2.0% above tuned synchronous Adam, and at most 0.6% above Adam with the job's own `l2`.
+- `exchange_rate --rounds 2000` had 133 rounds a second. With 600 rounds on two busy cores, in three alternating runs, 0.5.0 had 23, 32 and 35 at 5.0 to 6.2 ms of CPU for a worker's round,
+  and b5ffe0bc had 23, 19 and 30 at 6.3 to 7.9 ms. So a small undefended round has probably become more expensive.
+- `commands --sizes usual`: `train` took 16 s, `check` 1.3 s, `predict` and `evaluate` 0.8 s, and `status`, `audit` and `export` 0.45 s.
