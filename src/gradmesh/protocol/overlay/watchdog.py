@@ -87,7 +87,9 @@ class Watchdog:
         parent, seconds = self._router.parent, self._timeouts.leader_seconds
         if not (parent and self._election.roster.is_defended):
             return
-        if parent.state.wait_reason in ("start", "restart", "recovery"):
+        if parent.state.wait_reason in ("start", "recovery"):
+            seconds += self._network.start_timeout_seconds
+        elif parent.state.wait_reason == "restart":
             seconds += self._network.work_timeout_seconds
         elif decode_mask(parent.state.slow):
             seconds *= _STRAGGLER_FACTOR

@@ -189,8 +189,8 @@ class Leader:
         absent_mask &= ~self._inbox.pinned_mask
         network = context.settings.network
         running_mask = subtree.connected_mask & ~self.find_slow_workers(subtree, is_waiting=False)
-        is_running = absent_mask & running_mask
-        seconds = network.work_timeout_seconds if is_running else network.start_timeout_seconds
+        has_returned = absent_mask & running_mask and not self._absent_mask
+        seconds = network.work_timeout_seconds if has_returned else network.start_timeout_seconds
         if absent_mask and now < progressed_at + seconds:
             self.wait_reason = "start" if self._absent_mask else "restart"
             return progressed_at + seconds
