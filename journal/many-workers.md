@@ -63,6 +63,50 @@ Not built:
 | Dials for the next term spread over its rounds | Not tried. The slowest changes cost 2.3 rounds, and the next parent's handshakes are the likely cause |
 | Forking from several processes | Not tried. The start is 11 s of checks and kits, 13 to 18 s until all listen, and 4 s of election |
 
+## The serial part of a round, and the start
+
+A round of 1,000 processes took 600 ms, in which the cores were idle for 40% of the time. Fair scheduling lets all leaves finish together, and then an aggregator, a head, the leader and the co-signers work in turn.
+By my estimate, signatures took 90 ms of those 240.
+
+| Change | Measured by | Before | After |
+|---|---|---|---|
+| A native loop verifies a push's votes without the GIL, on up to eight threads. A summary no longer decodes all of its votes | 1,000 processes, three alternating runs: worker-rounds a second, and busy cores | 1,480 to 1,710; 17.3 to 18.0 | 1,770 to 1,785; 19.6 to 20.0 |
+| A worker compared its file with each of 1,000 signed sizes, and opened it twice for each. The weights summed all row counts for each member | CPU time of one worker's start, on a loaded machine | 147 ms | 80 ms |
+| Kits are written on 32 threads instead of 8, and a shard's ancestors are searched for a table once | Checks and kits, three alternating runs | 11.2 to 13.6 s | 9.7 to 15.4 s, so no measured gain |
+
+The changes within a row were not timed apart. The whole start went from between 31 and 37 s to between 26 and 36 s, apart from the stall below.
+
+Threads in Python could not do the first. With PyNaCl's lowest binding, 1,000 signatures took 63 ms on one thread, 24 ms on four and 41 ms on eight, because each call hands the GIL over.
+The native loop needs the address of libsodium's function, which it takes from PyNaCl's private module.
+
+**The goal of 4 ms of CPU is out of this design's reach.** Of about 10 ms at 120 workers, the polls of the core take 18%, sends and receives 12%, the learner 17%, the clip 9%, signatures 12% and the commit 6%.
+Only signatures have a function above 2%. A property that builds one tuple takes 0.6%, which suggests that each wake-up starts with cold caches; I had no counters to confirm that.
+The arithmetic, the signatures, TLS and the sync alone are about 3 ms.
+
+Each of these ran once, with 100 workers on four loaded cores. The unchanged build had 9.3 and 10.1 ms, so only a large gain could have shown.
+
+| Tried | CPU a worker-round |
+|---|---|
+| Each worker pinned to one core | 9.6 ms, and fewer busy cores |
+| `SCHED_BATCH`, without and with pinning | 10.0 and 9.7 ms |
+| Huge pages for the heap | 10.9 ms |
+| The learner on the loop's thread | 8.5 ms. With 600 workers on a noisy machine, 9.4 against 12.6 and 13.3 ms |
+| The commit there too | 9.4 ms |
+
+Only the learner on the loop gained twice. It was rejected, because a hung read of a shard would then stop the worker's answers and its subtree. Running only a built-in step there is safe, and untried.
+
+Still open:
+
+- One of nine starts took 128 s. That is 98 s more than usual, and two start timeouts on the slower clock are 100 s. So the leader probably awaited a worker that was connected, but whose vote never arrived.
+  That build had doubled the wait at a start, which I took back. The cause is not found.
+- 30 workers take 43 to 46 ms a round, and 34 to 38 ms in 0.5.0. By the CPU time of each role, the leader's six verifications and each co-signer's review take about 10 ms each, one after the other.
+  Sending each input to the co-signers as it arrives would overlap them. That changes the protocol, and was not built.
+- The first election costs each of 1,000 workers 525 signatures and its gossip. A new job could begin in term 1, as an amendment begins a term.
+- The slowest 1% of term changes cannot be told from noise on a shared host. Of 100 intervals without any change, the slowest cost 8.6 rounds.
+
+With release 0.5.0, `benchmarks.faults.full_size --workers 900` took 196 to 257 s and up to 19.9 GiB, repeated 17 to 20 rounds and named no worker. With 20 workers and 40 million parameters, 40 rounds took 288 s and 64.9 GiB.
+`benchmarks.scaling.node_count` gave at least 96% of the workers, in simulated open, ring, star and chain layouts. Neither was run again.
+
 ## Found by tests that a change of timing broke
 
 Each passed before only with its seed, or barely.
