@@ -98,7 +98,7 @@ Only the learner on the loop gained twice. It was rejected, because a hung read 
 Still open:
 
 - One of nine starts took 128 s. That is 98 s more than usual, and two start timeouts on the slower clock are 100 s. So the leader probably awaited a worker that was connected, but whose vote never arrived.
-  That build had doubled the wait at a start, which I took back. The cause is not found.
+  That build had doubled the wait at a start, which I took back. Thirty simulated starts of 60 to 168 staggered workers did not stall, and the cause is not found.
 - 30 workers take 43 to 46 ms a round, and 34 to 38 ms in 0.5.0. By the CPU time of each role, the leader's six verifications and each co-signer's review take about 10 ms each, one after the other.
   Sending each input to the co-signers as it arrives would overlap them. That changes the protocol, and was not built.
 - The first election costs each of 1,000 workers 525 signatures and its gossip. A new job could begin in term 1, as an amendment begins a term.
