@@ -52,6 +52,9 @@ _MIN_DEVIATION = 0.5
 _MAX_COMMON_SCALE = 1.3
 # Every shard gets the floor, so a larger one would let any attacker exceed `influence.limit`.
 _PARALLEL_FLOOR_FACTOR = 1.25
+# Only this fraction of a large `gradient_scale` multiplies the limit on growth. With all of it, an
+# attacker with private keys did twice the harm to one worker.
+_GROWTH_SCALE_FRACTION = 0.3
 # A model that fits well has little curvature along itself, so shrinking it harms most. An honest
 # shard shrinks it by at most about its own loss.
 _SHRINKAGE_FACTOR = 5
@@ -169,17 +172,18 @@ def compute_clip(inputs: Sequence[ClipInput], context: RoundContext) -> ClipResu
     row_weights = push_weight * expected.worker_weights / _count_rows(settings)
     radii = np.maximum(usual_radii, _ROW_LENGTH_FACTOR * measured.unit * row_weights)
 
-    def compute_scores(rows: _Measurements) -> Doubles:
+    def compute_scores(rows: _Measurements, radius_factor: float) -> Doubles:
+        """The factor does not multiply the label allowance, with which a hotspot could raise it."""
         growth_scores = _score_growths(
             rows, expected, job_medians or medians, limits, rate, row_weights
         )
-        scores: Doubles = np.fmax(_score_norms(rows, expected, radii, context), growth_scores)
+        norm_scores = _score_norms(rows, expected, radius_factor * radii, context)
+        scores: Doubles = np.fmax(norm_scores, growth_scores / radius_factor)
         return scores / expected.allowances
 
+    radius_factor = _compute_radius_factor(inputs, compute_scores(measured, 1.0), context)
     # A score is convex, so it stays below the line between those for the factors 0 and 1.
-    before, after = compute_scores(decayed), compute_scores(measured)
-    radius_factor = _compute_radius_factor(inputs, after, context)
-    before, after = before / radius_factor, after / radius_factor
+    before, after = (compute_scores(rows, radius_factor) for rows in (decayed, measured))
     # A push within the usual radius passes also if the radius has fallen below the average.
     rates = np.minimum(update.rates, 1 - settings.tracking.smoothing)
     headroom = np.maximum(1 - before, rates * usual_radii / radii)
@@ -194,7 +198,7 @@ def compute_clip(inputs: Sequence[ClipInput], context: RoundContext) -> ClipResu
 def _compute_radius_factor(
     inputs: Sequence[ClipInput], scores: Doubles, context: RoundContext
 ) -> float:
-    """Return the factor on all limits, which exceeds 1 if more workers need it than can attack.
+    """Return the factor on all radii, which exceeds 1 if more workers need it than can attack.
 
     At most `f` of those above the rank attack. Signed lengths must confirm a score: a sum can be
     forged, and a bias that harms many workers lengthens their averages more than their pushes.
@@ -315,7 +319,9 @@ def _score_growths(
     weights, growth, loss = expected.weights, medians.growth, medians.loss
     loss_weights = np.maximum(weights, 1) * expected.scales + expected.spreads / (rate or 1.0)
     # While the model learns one shard's own frauds, each of them enlarges it by up to 0.28.
-    growth_limit = max(loss, rate * (1 - rate))
+    growth_limit = np.maximum(1 / expected.scales, _GROWTH_SCALE_FRACTION) * max(
+        loss, rate * (1 - rate)
+    )
     loss_limits = np.where(measured.growths > 0, growth_limit, _SHRINKAGE_FACTOR * loss)
     max_growths: Doubles = limits * growth * weights + loss_limits * loss_weights
     max_growths += _ROW_GROWTH * np.maximum(row_weights - rate * weights / _MIN_POSITIVE_COUNT, 0)
