@@ -128,6 +128,7 @@ Begin with [that decision](replicated-log.md).
 - [Short jobs and `sgd` end unconverged](unconverged-jobs.md)
 - [The tests that the rewrite of the core removed](removed-tests.md)
 - [Independent check of continuous jobs, steering and time windows](third-promise-check.md)
+- [Independent check of every promise before release 0.6.0](final-promise-check.md)
 - [The accuracy of the new core, and a figure that was luck](accuracy-of-0.6.0.md)
 - [The fixes of release 0.5.0, and what each cost](fixes-of-0.5.0.md)
 - [What became of the known issues of release 0.5.0](known-issues-of-0.5.0.md)

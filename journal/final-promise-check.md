@@ -1,0 +1,68 @@
+# Independent check of every promise before release 0.6.0
+
+The tester wrote none of the code, and used the manual and the command line. The runs used commits da4a91d4 to 30f4c43c, on five overloaded cores.
+Most scenarios ran once or twice, so a pass is weak evidence against rare races.
+
+## Method
+
+Provisioned jobs of 3 to 24 workers in two or three sites ran as real processes, each in its own network namespace, with default timeouts.
+In most jobs one site was outbound-only, dialed through Tinyproxy, and had its kits on a read-only mount. A client recorded `status --watch`, each worker's metrics and every command's output.
+
+The faults were random, and some overlapped. They hit the leader, one worker, a site, a quarter or all: SIGKILL, SIGTERM, SIGSTOP, two-way and one-way partitions, a dead proxy,
+and a reboot of all machines, as a lost `/dev/shm`. Disks were emptied, replaced by an old copy, truncated, or had a flipped bit in the log or in every checkpoint.
+Meanwhile a second client ran `export`, `audit`, `set`, `checkpoints`, `restore`, and `members add`, `remove` and `revoke`.
+
+| Reference | Shows |
+|---|---|
+| A model that records, under SGD, each step's rate and a nonce of each gradient. Each worker logs its nonces with their rows and times | Which gradient is in which step, with which weight, and when it was computed. With 0.3 to 2.7 million parameters, it also covers 8-bit sums and stripes |
+| The built-in MLP with a sparse table, 2.1 million parameters, 21 workers, 250 rounds and otherwise default settings. Each shard has its own merchants | Each worker's held-out loss against the fault-free job, computed from the scores of `predict` |
+| One PyTorch process with AdamW, a sparse table, a scheduler and an edited rate | Every parameter of a loop's result |
+| scikit-learn, and Prometheus with the example rules, whose durations were shortened | A default continuous job's exports, and its alerts |
+
+## Promises
+
+| Promise | Result | Evidence |
+|---|---|---|
+| A logged push is applied exactly once | Held | Every gradient in a model was one that its worker had computed. No worker skipped a row. Below 20 workers, none repeated one in a pass. See finding 2 |
+| Trackers sum to gradients within 1e-6 | Held | At most 1.3e-7 in any step. With 8-bit sums and repayments, rounding reached 0.65% of one step, which the promise excludes. No audit found a wrong sum |
+| A worker's round never falls | Held | No decrease in any worker's own round. No published round was computed again later |
+| `status` never shows a lower round | **Failed** | Finding 1 |
+| A cut-off worker is delayed, not dropped | Held for fixed jobs | Counted weights of unnamed workers were within 2%. The MLP's worst worker had 0.4% and 1.3% more loss after 12 and 9 faults. See finding 3 |
+| The others keep training | Held | Every job recovered from every fault |
+| Finished workers have equal bytes | Held | In every job |
+| Attackers add at most `0.2 C` to the mean loss, and `0.5 C` to one worker's | Held | At most `0.005 C` and `0.014 C`, for flipped labels times 10, stale gradients, an informed bias, forged sums with a false root, and swallowed sums with forged entries. Each job also lost messages and a disk. Only the attacker was named |
+| A PyTorch loop equals one process | Held | Within 2.5e-6 among 5 workers, and in a continuous job with reboots and `finish` in which no worker missed a step. Among 20 workers, the worst loss was 0.3% higher |
+| `set` applies from its confirmation on | Held | Each rate is in the steps that were computed after it, also after restores |
+| `restore` discards exactly the later training | Held | No later step survived, and no earlier one was lost |
+| `members` changes apply, and are named | Held | No removed worker trained after the confirmation. Added workers had their weight from their first round |
+| `export` writes a model of the job | Held | The gradients of each export are a prefix of the final model's. A default continuous job's exports were 0.03% above scikit-learn, also after a restore that undid flipped labels |
+| `stop`, `finish` and an extension | Held | Addressed workers exited with 0, and the others were named. The rate decayed beside a fault. Extended jobs kept their steps, with one disk from a backup |
+| Proxies and read-only kits | Held | With direct dials blocked, and through lost disks and changes of members |
+| A job of 0.5.0 resumes | Held | It kept its steps and data positions, also with a kill of all workers at the first start |
+| The alerts fire, and then clear | Held for 9 of 11 rules | Each named the right site. No job raised an audit alarm, and the one with Prometheus had no defence to limit a worker |
+
+Not checked: power loss with unsynced writes, CUDA, S3, containers, 40 million parameters, and the speedup from 100 to 900 workers.
+
+## Findings
+
+| No. | Finding | State |
+|---|---|---|
+| 1 | `status` with a kit showed round 58 and then 57 for outbound-only workers, after the leader was cut off and killed. It took their round from the newest log that answered | Reported |
+| 2 | Among 20 workers, a late one computed the same rows at two consecutive models, and both totals were applied. The guarantees said that none is read twice | The manual is corrected. It counts like a repeated total |
+| 3 | In a continuous job, a worker with a counted share of 0.53 was unnamed, as that page describes. The guarantees said otherwise | The manual is corrected |
+
+## Earlier outside checks
+
+These scripts were written against earlier releases, and are not in the repository. They ran once, at da4a91d4 or a554e865. A copy was changed to accept a null `round` and the log's new file names.
+
+| Set | Passed | Others |
+|---|---|---|
+| 23 cases from other projects' bug reports | 21 | Two expect an old message and a proxy for loopback. Both pass when corrected |
+| 105 reproductions | 98 | Three exceeded their time under the load. One needs 16 GB, and was ended. One expects `members deliver` to succeed without a quorum, one renames files that no longer exist, and one takes a loop's position for its published round |
+| 30 fault scenarios | 23 | One shows finding 1. Two expect training while most disks are empty and a holder is dead, where the job must wait. One expects no name for a worker that returns after the end. Two exceeded a time under the load. One shows a documented limit: a very slow worker sets the pace of six |
+
+## Wrong guesses
+
+- Rows seemed to be read twice after restores. The nonces had 8 bits, and collided.
+- A continuous PyTorch loop differed from one process by 0.01 in two of five runs. A worker had missed a step after a reboot, which a continuous job does not repeat, so its batches were shifted.
+- An upgraded job had a sum error of 4e-5. All of it was in the steps of 0.5.0.
