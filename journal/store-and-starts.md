@@ -50,3 +50,6 @@ directory and differed between kits. Views alone cannot be monotonic: a cut-off 
 a liveness timeout that the others train at its round, and even a quorum can know one round less
 than a dead leader did. So `status` asks every worker with an address for its own round, and reports
 null otherwise. Only workers without an address are read from the others' logs.
+
+An independent check then saw such a worker's round fall from 58 to 57, when the only leader that knew the newest vote was killed. No function of a changing set of answers is monotonic.
+So the kit again records the highest round, for those workers alone, and a read-only kit reports null for them.

@@ -1,7 +1,10 @@
 """`status` reports only a round that the worker itself has published."""
 
+import errno
 from pathlib import Path
 
+from gradmesh.client import reported_rounds
+from gradmesh.client.reported_rounds import merge_reported_rounds
 from tests.provisioning.test_deployment import start_worker
 from tests.worker.jobs import wait_for_status
 from tests.worker.test_restored_amendments import start_job, stop_workers
@@ -24,3 +27,16 @@ def test_a_stale_worker_does_not_lower_the_rounds_of_the_others(workspace):
     assert [worker.round for worker in status.workers[1:]] == [None, None]
     assert set(Path("kits").iterdir()) == kit_paths
     stop_workers(workspace, [worker])
+
+
+def test_the_round_of_a_worker_without_an_address_does_not_fall(tmp_path):
+    assert merge_reported_rounds(tmp_path, {4: 58, 5: 57}) == {4: 58, 5: 57}
+    assert merge_reported_rounds(tmp_path, {4: 57, 5: 59}) == {4: 58, 5: 59}
+
+
+def test_a_round_that_cannot_be_recorded_is_not_reported(tmp_path, monkeypatch):
+    def refuse_write(path, data):
+        raise OSError(errno.EROFS, "Read-only file system")
+
+    monkeypatch.setattr(reported_rounds, "write_atomically", refuse_write)
+    assert merge_reported_rounds(tmp_path, {4: 58}) == {}

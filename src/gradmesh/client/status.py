@@ -15,6 +15,7 @@ from gradmesh.client.cluster import Cluster, create_unreachable_error, open_clus
 from gradmesh.client.process_table import compute_local_timeout
 from gradmesh.client.queries import query_all_workers
 from gradmesh.client.rejected_files import WorkerRejections, collect_rejected_files
+from gradmesh.client.reported_rounds import merge_reported_rounds
 from gradmesh.client.run_directory import RunDirectory
 from gradmesh.client.states import read_progress
 from gradmesh.client.views import read_stored_view, select_view
@@ -167,15 +168,16 @@ def _add_published_rounds(
     others = {index: address for index, address in addresses.items() if index not in skipped}
     result = query_all_workers(cluster.kit, others, Query(attachment="none"))
     rounds = {s.index: s.round for s in (*statuses, *result.statuses)}
+    logged_rounds: dict[int, int] = {}
+    for member in (m for status in statuses if status.round is not None for m in status.members):
+        if member.index not in addresses:
+            # A vote is for an entry that its worker does not know to be committed yet.
+            published_round = member.round - (member.state != "finished")
+            logged_rounds[member.index] = max(logged_rounds.get(member.index, 0), published_round)
     # Otherwise the workers that answered may be cut off, with an outdated log.
-    if 2 * len(rounds) > len(addresses):
-        for member in (
-            m for status in statuses if status.round is not None for m in status.members
-        ):
-            if member.index not in addresses:
-                # A vote is for an entry that its worker does not know to be committed yet.
-                published_round = member.round - (member.state != "finished")
-                rounds[member.index] = max(rounds.get(member.index) or 0, published_round)
+    if logged_rounds and 2 * len(rounds) > len(addresses):
+        merged = merge_reported_rounds(cluster.kit_directory, logged_rounds)
+        rounds |= {index: merged.get(index) for index in logged_rounds}
     lacks_quorum = view is not None and view.term.wait_reason == "quorum"
     for index, worker in workers.items():
         if index in addresses or worker.state != "unreachable":
