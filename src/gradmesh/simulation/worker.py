@@ -52,7 +52,8 @@ class SimulatedWorker(SimulatedMachine):
         try:
             return read_stored_state(store, scenario.settings, scenario.create_membership())
         except LookupError:
-            if store.damage:
+            # A start removes the damaged records, and only its first commit voids the others.
+            if store.damage or (self.node and not self.node.committer.synced_count):
                 return None
             raise
 
