@@ -38,7 +38,7 @@ One run each, on two cores, at 61b3a4fb:
 
 | Benchmark | 0.5.0 | Now |
 |---|---|---|
-| `main_job`, with an attacker | +3.8% | +2.67% |
+| `main_job`, with an attacker | +3.8% | +2.67%. At 931325e0: +3.26% |
 | `public_main_job`, adult and wages | +0.6% and +0.3%, after 39 and 35 repeated rounds | +0.25% and +0.20%, after none. At 931325e0: +0.40% and +0.17%, and +0.66% on credit |
 | `long_task --seed 7` | -0.5% | -0.71% |
 

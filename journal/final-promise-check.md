@@ -1,6 +1,6 @@
 # Independent check of every promise before release 0.6.0
 
-The tester wrote none of the code, and used the manual and the command line. The runs used commits da4a91d4 to 30f4c43c, on five overloaded cores.
+The check was written independently of the code, and used the manual and the command line. The runs used commits da4a91d4 to 30f4c43c, on five overloaded cores.
 Most scenarios ran once or twice, so a pass is weak evidence against rare races.
 
 ## Method
