@@ -76,7 +76,7 @@ def measure_pace(seconds, arguments):
     """Return the rounds a second while the command repeats without a pause, and its durations."""
     first_round, started_at, durations = get_round(), time.monotonic(), []
     while time.monotonic() < started_at + seconds:
-        durations.append(time_command(*arguments)) if arguments else time.sleep(seconds)
+        durations.append(time_command(*arguments))
     return (get_round() - first_round) / (time.monotonic() - started_at), durations
 
 
@@ -94,7 +94,8 @@ def measure_job(workers, arguments):
     while not get_round():
         time.sleep(1)
     time_command(*export)
-    commands = {"nothing": (), "export": export, "status": ("status", "kits")}
+    # The control keeps the commands' core as busy, which can slow the workers' cores too.
+    commands = {"control": ("--help",), "export": export, "status": ("status", "kits")}
     paces, durations = ({name: [] for name in commands} for _ in range(2))
     for _ in range(arguments.repeats):
         print_resources(workers[0])
@@ -103,9 +104,9 @@ def measure_job(workers, arguments):
             paces[name].append(pace)
             durations[name] += seconds
     for name in commands:
-        ratio = statistics.fmean(paces[name]) / statistics.fmean(paces["nothing"])
+        ratio = statistics.fmean(paces[name]) / statistics.fmean(paces["control"])
         print(
-            f"{name}: {statistics.median(durations[name] or [0]):.2f} s each, {ratio:.3f} of the "
+            f"{name}: {statistics.median(durations[name]):.2f} s each, {ratio:.3f} of the "
             f"pace; rounds a second: {', '.join(f'{pace:.2f}' for pace in paces[name])}"
         )
     with start_proxy() as proxy:
