@@ -93,5 +93,7 @@ Their sum omits the exchange, so it errs toward naming the worker for longer. Th
 
 With two real workers and 40M parameters, exports without a pause ran at 0.87 of the pace, and took 7 s each. The cost is TLS on the workers' event loops.
 A limit of 100 Mbit/s gave 0.99 and 32 s. Rounds are synchronous, so spreading the stripes over workers gains nothing, and that code went.
+With the machine's load at 85, the 40M job ran at 0.94 of its pace with exports and 0.85 with `status`, against periods in which the commands' core was idle.
+Against `--help` on that core, it ran at 1.09 and 1.00. Periods of the control differed by 40%, so neither run decides the goal of 5%.
 
 An independent test found that workers which had missed a restore gave out the discarded model. The command now compares their log with the kit.

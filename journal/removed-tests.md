@@ -110,3 +110,6 @@ round-deadline.md has the rules.
 | The expected failure `omitted_share` of `test_an_attack_does_not_harm_a_defended_job` | It counted a repair's added rounds as harm. `test_the_workers_that_an_aggregator_omits_get_a_repair` has the same job and three shorter ones, allows up to 8 added rounds, and keeps every other check |
 | `test_a_hotspot_must_push_its_frauds_to_get_its_orthogonal_radius` | Its rule [is deleted](hotspot-allowance.md). `test_a_hotspot_has_a_longer_orthogonal_radius_in_the_first_rounds` tests the one that replaces it |
 | `test_a_push_of_usual_length_is_clipped_if_it_only_enlarges_the_model` | Expects a factor of 0.3 to 0.4, not 0.1 to 0.2, because [that limit is wider](overfitted-shards-were-clipped.md) |
+
+Two checks went with the refusals that they tested: that an own PyTorch loop cannot be continuous, and cannot be finished. `test_continuous_loops.py` tests both features.
+Three cases that exempted loopback from `https_proxy` were replaced by three in which only `no_proxy` does.
