@@ -32,7 +32,7 @@ OUTAGE_FRACTION = 0.1
 # repayment again on the parameters that only one shard trains.
 MAX_MISSED_FRACTION = 0.5
 # Under churn, this part of an absence counts in a model that may shrink a worker's own parameters.
-_UNPROTECTED_ERROR = 1 / 8
+_UNPROTECTED_ERROR = 1 / 4
 # The time constant of `deficit` is this part of the job at the peak learning rate.
 _MEMORY_FRACTION = 0.01
 

@@ -13,6 +13,7 @@ from gradmesh.protocol.progress.accounts import (
     sum_weights,
 )
 from gradmesh.protocol.progress.ledger import Ledger
+from gradmesh.protocol.progress.participation import is_small_job
 from gradmesh.protocol.progress.schedule import compute_factor, sum_remaining_factors
 from gradmesh.protocol.progress.tables import Flags, Table
 from gradmesh.protocol.wire.settings import MAX_WEIGHT_FACTOR, ProtocolSettings
@@ -50,7 +51,9 @@ class RepaymentPlanner:
         self._max_surpluses = (OUTAGE_FRACTION / self._fractions).clip(1, MAX_WEIGHT_FACTOR - 1)
         self._has_late_repayments = ledger.ignores_late_returns(settings)
         ratio = 0 if self._has_late_repayments else 1 / WEIGHT_TOLERANCE
-        self._end_position = find_decay_position(ledger.is_strict * ratio, ratio, settings)
+        # With momentum, a model oscillates after a surplus, and settles half as fast.
+        recent_ratio = ratio * ratio if ledger.is_strict and is_small_job(workers) else ratio
+        self._end_position = find_decay_position(ledger.is_strict * ratio, recent_ratio, settings)
         self.unused_factor_sum = sum_remaining_factors(settings, self._end_position)
 
     def plan_factors(self) -> dict[int, float]:

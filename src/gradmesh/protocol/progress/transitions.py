@@ -393,11 +393,8 @@ class _TransitionBuilder:
         if self._settings.has_row_owners:
             ledger.churn_count += weight > 0
         # An unknown model stays strict for as long as its repairs can succeed.
-        elif is_small_job(workers):
-            ledger.churn_count = max(ledger.churn_count, ledger.overlap_count)
         else:
-            weight = sum_weights(workers, is_absent & (workers["missed_count"] == 0))
-            ledger.churn_count += 0 < weight <= max_weight
+            ledger.churn_count = max(ledger.churn_count, ledger.overlap_count)
 
     def _select_result(self, round_sum: RoundSum, parts: Participation) -> None:
         """Compare the model with one of the best versions. It is the result once none is left."""
