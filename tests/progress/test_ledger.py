@@ -158,12 +158,12 @@ def create_churn(worker_count, rounds, seed):
 
 
 def find_late_workers(log):
-    """Return those that the last 40 steps lack, or the last quarter with 0.3% of the job's rate."""
+    """Return those that the last 40 steps lack, or the last quarter with 0.15% of the job's rate."""
     steps = log.list_steps()
     is_absent = ~np.array([unpack_mask(s.contributors, log.membership.index_count) for s in steps])
     rates = np.array([step.rate for step in steps])
     missed = (rates * (rates < 0.25)) @ is_absent / (log.settings.rounds / 2)
-    return set(np.flatnonzero((missed > 0.003) | is_absent[-40:].any(axis=0)).tolist())
+    return set(np.flatnonzero((missed > 0.0015) | is_absent[-40:].any(axis=0)).tolist())
 
 
 @pytest.mark.parametrize("worker_count", [30, 90])

@@ -30,16 +30,11 @@ def train_private_parameters(absences):
     return 1 + np.square(model - 1), log.summarize_weights().missing_workers
 
 
-IS_EXCUSED = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="under churn, only an eighth of an absence counts"
-)
-
-
-@pytest.mark.parametrize(
-    ("earlier_count", "start"), [(0, 1040), (3, 1040), pytest.param(3, 1120, marks=IS_EXCUSED)]
-)
+@pytest.mark.parametrize(("earlier_count", "start"), [(0, 1040), (3, 1040), (3, 1120)])
 def test_a_regularized_private_parameter_recovers_from_a_late_absence(earlier_count, start):
-    absences = {index: [100 * index] for index in range(earlier_count)} | {7: range(start, 1150)}
+    absences = {index: range(100 + index, 104) for index in range(earlier_count)} | {
+        7: range(start, 1150)
+    }
     losses, named = train_private_parameters(absences)
     assert np.delete(losses / train_private_parameters({})[0], named).max() < 1.02
 

@@ -43,8 +43,8 @@ class Ledger(Struct, kw_only=True, dict=True):
         departure_count: The checkpoints that departures have caused, less those that the log's
             growth has allowed since.
         incomplete_step_count: The steps that have lacked a member, also discarded ones.
-        churn_count: The steps at which members have left. Without row owners, only the first
-            absences of a few members count, and a small job has its highest `overlap_count`.
+        churn_count: The steps at which members have left. Without row owners, it is the highest
+            `overlap_count` so far.
         overlap_count: Those at which a few members have left, since a step had all of them.
         is_strict: Whether a worker needs its missed steps too, and not only their share.
         contributors: Those of the entry, if it is a step.
