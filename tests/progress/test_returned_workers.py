@@ -7,7 +7,7 @@ import pytest
 
 from gradmesh.protocol.wire.masks import list_indexes
 from tests.progress.logs import JobLog
-from tests.progress.test_ledger import create_churn
+from tests.progress.test_ledger import count_restores, create_churn
 
 NAMES_LATE_RETURNS = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="an unknown model may have forgotten a late worker"
@@ -93,3 +93,19 @@ def test_a_short_job_repeats_two_separate_absences_without_a_wait(rounds, has_ro
     kills += [(rounds // 2, index, 4) for index in range(40, 48)]
     assert not run_with_kills(log, kills)
     assert not log.summarize_weights().missing_workers and log.ledger.extension_rounds <= 9
+
+
+def test_a_restore_is_postponed_until_a_site_that_has_just_left_returns():
+    log = JobLog(48, 27)
+    kills = [(4, 20, 3), (4, 24, 3), *((7, index, 2) for index in range(40, 48))]
+    assert not run_with_kills(log, kills)
+    assert (count_restores(log), log.ledger.extension_rounds) == (1, 5)
+    assert not log.summarize_weights().missing_workers
+
+
+def test_no_extension_to_the_first_position_follows_before_its_steps_have_run():
+    log = JobLog(6, 27)
+    log.append_rounds(4)
+    log.append_rounds(3, [1], has_expired_rows=True)
+    log.append_rounds(8)
+    assert (log.ledger.extension_rounds, log.plan.position) == (7, 7)

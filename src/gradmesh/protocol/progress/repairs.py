@@ -57,7 +57,7 @@ class RepairPlanner:
 
     All repairs together add at most the longest total absence of one worker or, in a short job, the
     steps that lacked any. A small strict job is exempt, because only a restore gives its model the
-    right weights. So it also postpones an extension for as long as a restore may become possible.
+    right weights. An extension is postponed for as long as a restore may become possible.
 
     Attributes:
         is_claimant: The workers for which it plans them.
@@ -125,7 +125,10 @@ class RepairPlanner:
             self._needs.find_position(is_claimant, tolerance, max_step_count)
             for tolerance in (WEIGHT_TOLERANCE, TARGET_TOLERANCE)
         )
-        return max(0, min(self._max_rounds, position - target)) if limit < position else 0
+        # A need that exceeds the whole schedule would return to position 0 after every step.
+        if limit >= position or (not limit and position < self._model.max_position):
+            return 0
+        return max(0, min(self._max_rounds, position - target))
 
     def select_restore_points(
         self, snapshots: Sequence[Snapshot], is_claimant: Flags
@@ -161,7 +164,7 @@ class RepairPlanner:
                 continue
             if not (has_trained & ~self._is_present).any():
                 return snapshot, round_count
-            if self._needs_restores and not self._is_last_round:
+            if not self._is_last_round:
                 return None, 0
         return None, self.count_extension_rounds(is_claimant)
 
