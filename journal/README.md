@@ -30,6 +30,7 @@ Begin with [that decision](replicated-log.md).
 ### Absences and late workers
 
 - [Absences: debts, restores and extensions](absence-rules.md)
+- [Returned workers were named when the repairs reached their bound](absence-wait.md)
 - [One deadline for a round](round-deadline.md)
 
 ### The defence
