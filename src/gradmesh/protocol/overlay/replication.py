@@ -99,9 +99,15 @@ class Replicator:
             self._vectors.offer_total(link, has_stripes=has_stripes)
         if not log.public_head.is_newer_than(peer_head) or link in self._reading_links:
             return
-        if log.base.is_newer_than(peer_head):
+        is_before_base = log.base.is_newer_than(peer_head)
+        # A head of a later term than the base may still have diverged before it.
+        if is_before_base or (
+            link.committed_index < log.base.index and not log.has_entry(peer_head)
+        ):
             self._offer_checkpoint(link)
-        elif (index := self._find_shared_index(link)) is not None:
+        if is_before_base:
+            return
+        if (index := self._find_shared_index(link)) is not None:
             items = self._select_items(index)
             self._announced_indexes[link] = items[-1].id.index
             if (
