@@ -17,7 +17,6 @@ from tests.verification.stored_cases import check_stored_case, list_case_names
 
 OPEN_CASES = {
     "9100112": "with overlap, the final model still oscillates",
-    "9100211": "the momentum still oscillates after a repayment",
 }
 
 
