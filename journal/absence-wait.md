@@ -69,6 +69,16 @@ Their repayment had ended only 42 steps before the job.
 In fuzzer case 9100211, a small strict job could not restore, and a worker ended 7% low. A model with momentum oscillates for about 80 steps after a factor of 2.
 Such a job now ends its repayment that early. In large jobs that made half of the fault mix's runs of 128 and 256 rounds wait, so they do not.
 
+## The kill campaign
+
+With the wait alone, 4 of 8 real jobs passed. With the change to churn, 5 did. One still overweighted a worker by 3.1%, and one named a worker for a debt of 2.5%.
+That worker had missed 13 steps after the last repayment could start, and the bound had 2 rounds left. Why no wait prevented that was not examined.
+
+The eighth job found an older bug. A restarted worker's log ended at entry 138 of term 23, and the others' logs began at entry 138 of term 22.
+Its head was therefore newer than their base, so they sent entries that did not connect, and no checkpoint. The small job waited for that worker without end.
+A sender now also offers a checkpoint to a diverged log that is not committed up to its base. On copies of that job's disks, the worker stayed at round 132 before, and reached 146 after.
+The receiver still ignores an offer whose checkpoint has an earlier term than its head.
+
 ## What remains
 
 - Custom models with 12 and 16 workers have a goodput of 0.73 and 0.83 under that churn. They restore each absence until the churn is steady. Ending that earlier had left a weight 2.3% off in the kill campaign.

@@ -13,8 +13,8 @@ from gradmesh.protocol.wire.messages import CheckpointOffer
 BASE = EntryId(22, 138)
 
 
-def create_item(parent, certified=()):
-    signed = SignedHeader(msgpack.encode(Header(27, parent, certified=certified)), {})
+def create_item(parent, checkpoint=None):
+    signed = SignedHeader(msgpack.encode(Header(27, parent, checkpoint=checkpoint)), {})
     return LogItem(signed, 100, Entry(signed))
 
 
@@ -27,7 +27,7 @@ def test_a_head_of_a_later_term_than_the_base_gets_a_checkpoint(
 ):
     first = create_item(BASE)
     checkpoint = CheckpointId(first.id, b"digest".ljust(32), 1000)
-    log = ReplicatedLog(BASE, [first, second := create_item(first.id, (checkpoint,))], 139)
+    log = ReplicatedLog(BASE, [first, second := create_item(first.id, checkpoint)], 139)
     link = Mock(head=head, committed_index=committed_index, get_key=lambda _: None)
     replicator = Replicator(log, Mock(), Mock(), Mock(), {checkpoint.digest}, lambda: None, Mock())
     replicator.offer_entries(link, is_root=False, has_stripes=False)
