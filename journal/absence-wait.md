@@ -79,6 +79,9 @@ Its head was therefore newer than their base, so they sent entries that did not 
 A sender now also offers a checkpoint to a diverged log that is not committed up to its base. On copies of that job's disks, the worker stayed at round 132 before, and reached 146 after.
 The receiver still ignores an offer whose checkpoint has an earlier term than its head.
 
+The new timing of stored case 720161 showed another. A co-signer had not polled at the previous term's last entry, so it listed one worker more than the leader, and refused an honest handover.
+It now also takes that entry's voters from its log.
+
 ## What remains
 
 - Custom models with 12 and 16 workers have a goodput of 0.73 and 0.83 under that churn. They restore each absence until the churn is steady. Ending that earlier had left a weight 2.3% off in the kill campaign.

@@ -17,6 +17,7 @@ from gradmesh.protocol.reduce.summaries import has_logged_averages
 from gradmesh.protocol.reduce.validity import list_current_votes, verify_push
 from gradmesh.protocol.wire.actions import ActionSink, Compute, Log
 from gradmesh.protocol.wire.entries import EntryId, SignedHeader
+from gradmesh.protocol.wire.masks import decode_mask
 from gradmesh.protocol.wire.messages import Endorsement, Proposal, ProposalInput
 from gradmesh.protocol.wire.pushes import Push, Vote
 from gradmesh.protocol.wire.vectors import merge_stripe_digests
@@ -143,6 +144,14 @@ class Cosigner:
             if self._log.head == context.head:
                 self._vectors.set_total(result.entry.vector)
 
+    def _find_inherited_mask(self, term: int) -> int:
+        """The previous term's last entry may have arrived together with the first of `term`."""
+        log = self._log
+        for item in map(log.get_item, range(log.head.index, log.base.index, -1)):
+            if item.id.term != term:
+                return self._inherited_mask & decode_mask(item.header.voters)
+        return self._inherited_mask
+
     def _decide_proposal(
         self, signed: SignedHeader, review: _Review, context: RoundContext
     ) -> None:
@@ -159,7 +168,7 @@ class Cosigner:
                 signed, f"the votes of workers {sorted(review.votes)} do not suffice"
             )
         elif header.next_term and header.next_term not in context.roster.list_successor_terms(
-            context.term, self._inherited_mask
+            context.term, self._find_inherited_mask(context.term)
         ):
             self._refuse_entry(signed, "its handover skips available leaders")
         elif review.result != signed.id:
