@@ -158,7 +158,7 @@ def create_churn(worker_count, rounds, seed):
 
 
 def find_late_workers(log):
-    """Return those that the last 40 steps lack, or the last quarter with 0.15% of the job's rate."""
+    """Return those that the last 40 steps lack, or the last quarter with 0.15% of all rate."""
     steps = log.list_steps()
     is_absent = ~np.array([unpack_mask(s.contributors, log.membership.index_count) for s in steps])
     rates = np.array([step.rate for step in steps])
