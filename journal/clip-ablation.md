@@ -10,7 +10,6 @@ I ran only the cells in which a part can matter.
 | Part | With | Without |
 |---|---|---|
 | The orthogonal allowance only beside a parallel part | An honest hotspot kept 0.37 | 0.65, together with the lower allowance that replaces it |
-| A factor of 0.3 on the growth limit | [Named honest workers](overfitted-shards-were-clipped.md) | The worst attacks cost the same |
 | A second median, over the inputs of a similar size | 5.6 and 14.3, with site sums | The same figures. The medians that sums report have replaced it |
 
 ## Kept
@@ -34,7 +33,7 @@ I ran only the cells in which a part can matter.
 | An average counts as at least as long as its unfolded pushes imply | 7.8 and 8.1 with it, 7.6 and 7.2 without | The attack limits itself to what this rule admits. Without it, nothing bounds a bias that cancels in the fold |
 | `residual_deviation` | No honest weight changed in six jobs | None of them has an ordinary shard in a site of hotspots, which [kept 0.40](clipping.md) without it |
 | Signed lengths bound a sum of most workers | One unit test fails without it | That sum could otherwise set its own radius until it is checked |
-| The factor on all limits | Not repeated | [Oscillating jobs](oscillation-clipped-honest-sites.md) name whole sites without it. It was up to 2.2 in this entry's simulations |
+| The factor on all radii | It adds at most 0.5 to [a scaled gradient's cost](hotspot-allowance.md#a-hotspot-widened-its-own-allowance) | [Oscillating jobs](oscillation-clipped-honest-sites.md) name whole sites without it. It was up to 2.2 in this entry's simulations |
 | The sampling error of a calibration | Not repeated, because lockstep has no late workers | It [lowers an attacker's weight](late-workers-lengthened-the-clip.md) by 2%, which is the smallest gain of any part |
 
 I had expected the directions or the growth limit to have become redundant, since each needs the most code. Both still gain more than the noise.

@@ -49,6 +49,21 @@ Rejected on paper:
 
 The margin cannot grow much further. Late in its run, that attack used less of this limit than the honest hotspot with its own pattern does.
 
+## A hotspot widened its own allowance
+
+The rerun of the whole table showed that a hotspot's gradient times 10 cost 14, where the manual had 3.3 and 4.0. That cell was older than the [factor on all limits](oscillation-clipped-honest-sites.md),
+and the rules before this entry cost logistic regression 15 too. The attacker raises the predicted rate, so ordinary workers need over half of their limits. The factor then rose to 1.4, and multiplied the attacker's large allowance.
+
+| Rule | Logistic, seeds 21 to 23 | MLP | Lowest weight in the oscillating job |
+|---|---|---|---|
+| The factor multiplies the whole limit | 14 on seed 21 | 9.0 on seed 21 | 1.000 |
+| No factor | 1.9, 2.1, 0.7 | 3.7, 2.7, 2.8 | Not run |
+| Only the orthogonal part of a score raises it | 1.9, 2.1, 0.7 | 3.7, 2.7, 2.8 | 0.974, and named |
+| Signed lengths must be half as long again to confirm it | 1.9, 13, 12 | 4.5, 12, 8.4 | 1.000 |
+| **It multiplies the radius, but not the label allowance** | 1.9, 2.2, 0.9 | 3.9, 2.8, 3.3 | 1.000 |
+
+The fourth rule looked right on seed 21 alone. With the last one, 60 oscillating workers whose groups all use the job's medians kept 0.987, against 0.988 with the first.
+
 ## Rare positives
 
 Every shard of `rare` has about 25 positives, so its `gradient_scale` is 2.0 to 2.2. That scale multiplied the floor that every shard gets, although the median has the same noise already.

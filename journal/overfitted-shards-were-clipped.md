@@ -28,11 +28,16 @@ The attacks are lockstep runs of the MLP on 20 workers and seed 21, as the rise 
 | Limit, as a multiple of the median loss | Long task | Hotspots | Overfitted job of the test |
 |---|---|---|---|
 | 0.3 | 1.9 | -0.1 | 0.962, and named |
-| **1** | 2.5 | 0.9 | 1.000 |
+| 1 | 2.5 | 0.9 | 1.000 |
 | 5, which is the limit on shrinking | 5.2 | 18 | Not run |
 
 The worst attacks cancel their growth. The one on hotspots cost 14 with 0.3 and with 1, and one on the long task cost 5.2 with 0.3 and without a limit.
-So the tight limit did not lower the bound.
+So the tight limit did not lower the bound on the mean.
+
+I landed the factor of 1, and the full table then showed a cell that I had not run. The limit is also multiplied by `gradient_scale`, which is large if a shard has only private keys.
+There an attack on one honest worker rose from 23 to 42 in the simulator, and another had that worker named. So the factor is now `max(0.3, 1 / gradient_scale)`.
+That attack then cost 28 and named nobody, and the overfitted job kept 1.000.
+
 No limit rises with a weight factor, as before.
 
 The test is `test_a_shard_that_the_model_overfits_is_not_named_as_clipped`.
