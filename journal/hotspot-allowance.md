@@ -77,3 +77,13 @@ The floor is proportional to the zero-label gradient, which the attack lengthene
 | **The smallest scale counts for at most 1.3** | 11, 16, 8.3 | Not run, -1.7% |
 
 The third rule also lowers the floor of ordinary jobs by a fifth, and an honest shard on `hotspots` fell to 0.995. The chosen one leaves those jobs as they were.
+
+**Open:** in the simulator and on the final rules, the Newton attack on seed 24 cost the MLP 21, and its worst worker 51. The same cell had 16 and 35 two small changes earlier, so this attack is chaotic too, and the margin is too thin.
+The second rule is the next one to try, together with the last. There is no expected failure, because another processor's rounding could put that run on either side of the bound.
+
+## Figures that left the manual
+
+I had no time to repeat the runs with 100 workers. Before this entry's rules, an informed bias cost the MLP 8.0 on the long task, and its worst worker 26.
+Forged sums with a colluding leader raised the loss by 11%, and lowered 13 honest workers to 0.85.
+
+Against release 0.5.0, one cell is worse: the worst attack with the holdout costs logistic regression 9.5% of loss on the long task, against 8.2%. It did so before this entry too.
