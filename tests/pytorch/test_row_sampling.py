@@ -114,6 +114,16 @@ def test_a_sampled_gradient_at_its_time_limit_is_that_of_its_minibatches():
     assert np.linalg.norm(actual.values - expected.values) < 1e-2 * np.linalg.norm(expected.values)
 
 
+def test_a_late_sampled_gradient_has_the_minibatches_of_one_whole_pass():
+    learner, _ = create_keyed_learner()
+    gradient = learner.compute_gradient(GradientTask(0, 32, 0, max_seconds=0.0))
+    assert 1 < (count := gradient.next_step_index) < 32
+    expected = create_keyed_learner(sampling_variance=0)[0].compute_gradient(
+        GradientTask(0, count, 0)
+    )
+    assert gradient.loss == pytest.approx(expected.loss, 0.1)
+
+
 @pytest.mark.filterwarnings("ignore::DeprecationWarning")
 @pytest.mark.parametrize(
     "convert_module", [torch.jit.script, partial(torch.compile, backend="eager")]

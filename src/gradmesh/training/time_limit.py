@@ -31,13 +31,15 @@ class TimeLimit:
         self._next_indexes = [*list(filled)[1:], self._next_index]
         return list(filled.values())
 
-    def iterate_batches(self, batches: Sequence[Batch]) -> Iterator[Batch]:
-        """Yield the first of the result of `read_batches`, and the next ones while time remains."""
-        for batch, next_index in zip(batches, self._next_indexes, strict=False):
+    def iterate_batches(self, batches: Sequence[Batch], min_count: int = 1) -> Iterator[Batch]:
+        """Yield `min_count` of the result of `read_batches`, and more while time remains."""
+        for count, (batch, next_index) in enumerate(
+            zip(batches, self._next_indexes, strict=False), 1
+        ):
             self._next_index = next_index
             yield batch
             self._loop_seconds = time.monotonic() - self._started_at
-            if self._loop_seconds >= self._loop_fraction * self._max_seconds:
+            if count >= min_count and self._loop_seconds >= self._loop_fraction * self._max_seconds:
                 return
 
     def finish_task(self) -> int:

@@ -40,13 +40,14 @@ class SampledBackward:
         batches: Sequence[Batch],
         seed: Sequence[int],
         add_gradients: Callable[[int], None],
-        iterate_batches: Callable[[Sequence[Batch]], Iterable[Batch]] = iter,
+        iterate_batches: Callable[[Sequence[Batch], int], Iterable[Batch]] | None = None,
         has_same_model: bool = False,
     ) -> float | None:
         """Call `add_gradients` after each backward pass, with the number of minibatches whose sum
         of gradients it estimates. Those are the `batches` that `iterate_batches` yields.
 
         Args:
+            iterate_batches: Also receives the least number of batches.
             has_same_model: Whether the module is unchanged since the previous call.
 
         Returns:
@@ -71,7 +72,10 @@ class SampledBackward:
         # The sample only corrects these, so the loss of exact logits is exact.
         losses = binary_cross_entropy_with_logits(logits, labels, reduction="none")
         correction, used_count = torch.zeros((), device=logits.device), 0
-        for part, count in _pool_rows(indexes, iterate_batches(batches), sizes.max()):
+        # One pass is the unit of work. Fewer batches than fill it would save little, and add noise.
+        min_count = int((indexes.searchsorted(sizes.cumsum()) <= sizes.max()).sum())
+        timely = iterate_batches(batches, min_count) if iterate_batches else batches
+        for part, count in _pool_rows(indexes, timely, sizes.max()):
             if len(part):
                 sampled = self._compute_logits(slice_batch(rows, part)).float()
                 kept = torch.tensor(part, device=logits.device)
