@@ -117,7 +117,8 @@ def test_a_sampled_gradient_at_its_time_limit_is_that_of_its_minibatches():
 def test_a_late_sampled_gradient_has_the_minibatches_of_one_whole_pass():
     learner, _ = create_keyed_learner()
     gradient = learner.compute_gradient(GradientTask(0, 32, 0, max_seconds=0.0))
-    assert 1 < (count := gradient.next_step_index) < 32
+    count = gradient.next_step_index
+    assert 1 < count < 32
     expected = create_keyed_learner(sampling_variance=0)[0].compute_gradient(
         GradientTask(0, count, 0)
     )
