@@ -59,6 +59,7 @@ Begin with [that decision](replicated-log.md).
 - [Many workers on few cores](overload.md)
 - [The CPU time of a local step](local-steps.md)
 - [Striped pulls, and the first runs with 150 and 900 workers](striped-pulls.md)
+- [The first rounds and the end of a short job](first-rounds.md)
 - [What grows with 900 workers](many-workers.md)
 
 ### Training

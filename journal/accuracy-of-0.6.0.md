@@ -52,3 +52,4 @@ They were measured with all 32 cores of an idle machine, or have no benchmark of
 - `exchange_rate --rounds 2000` had 133 rounds a second. With 600 rounds on two busy cores, in three alternating runs, 0.5.0 had 23, 32 and 35 at 5.0 to 6.2 ms of CPU for a worker's round,
   and b5ffe0bc had 23, 19 and 30 at 6.3 to 7.9 ms. So a small undefended round has probably become more expensive.
 - `commands --sizes usual`: `train` took 16 s, `check` 1.3 s, `predict` and `evaluate` 0.8 s, and `status`, `audit` and `export` 0.45 s.
+- `defense_cost`: the defence lengthened a round of 24 workers from 15 to 26 ms.
