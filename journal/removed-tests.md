@@ -123,3 +123,6 @@ Three cases that exempted loopback from `https_proxy` were replaced by three in 
 | `test_random_absences_lose_no_training_and_add_bounded_rounds`, and the fuzzer's `repair_length` | Weaker for jobs of up to 84 rounds. Their bound is the steps that lacked any worker, not the longest absence |
 | `test_a_custom_model_keeps_its_shares_and_its_goodput_under_churn`, and the test of steady churn | Weaker. A worker may be named if it missed 0.15% of the rate in the last quarter, not 0.3%, because an absence now counts twice as much |
 | `test_a_regularized_private_parameter_recovers_from_a_late_absence` | No longer an expected failure. Its earlier absences now overlap, so that the job still has churn |
+
+The fuzzer's `repair_length` now counts a worker that has never reported its empty shard as absent from every step, as the protocol must. That allows longer repairs in those jobs.
+[second-fuzz-campaign.md](second-fuzz-campaign.md) has the seed.
