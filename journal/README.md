@@ -101,6 +101,7 @@ Begin with [that decision](replicated-log.md).
 - [The history checker](history-checker.md)
 - [Checking the replicated log without the core's code](checking-the-log.md)
 - [Fuzzing the replicated log](fuzzing-the-log.md)
+- [A campaign of 2,414 seeds, and ablations of the overlay](second-fuzz-campaign.md)
 - [Continuous jobs: the average, the penalty, absences and the export](continuous-jobs.md)
 - [Settings change by amendment](changed-settings.md)
 - [Quality while a job runs](live-quality.md)
