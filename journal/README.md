@@ -72,6 +72,7 @@ Begin with [that decision](replicated-log.md).
 - [Early stopping selected on a handful of positives](early-stopping-evidence.md)
 - [A row's validation role follows from its identity](validation-roles.md)
 - [A warm start inherits the encoding](warm-start.md)
+- [The first rounds and the end of a short job](first-rounds.md)
 - [Waiting workers read more rows for the sparse tables](lookahead.md)
 
 ### PyTorch

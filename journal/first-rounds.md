@@ -34,6 +34,27 @@ Each is one run, unless it says otherwise. Equal code took 57, 62 and 65 s and e
 | 28 rounds of 2 fresh batches; of 3 | 0.1001; 0.0989, with one repeated round |
 | 21 rounds with up to 16 batches of lookahead; 23 with 14 | 0.1001; 0.0993. The rounds grew to 2.8 s, because the pushes have more rows |
 
+## The peer with the same sampling
+
+`gloo` with gradmesh's row sampling and a fixed lookahead reached the target in 90 s, no sooner than with its own sampling. Its exchange takes 2.4 s or more beside the lookahead's thread, and its slowest machine reads every batch.
+I did not give it a time limit or thread priorities, which would probably help it as they helped gradmesh.
+
+## Faults
+
+The first run under the standard mix took 196 s and named ten workers. The cut began just as two killed workers returned, so no restore was possible, and the job then extended itself to position 0 after every step, 47 times.
+[An extension is now postponed](absence-wait.md) while a restore may become possible. Five later runs named nobody as missing, and took 60 to 73 s.
+
+One of those named an honest worker as clipped, and three ended just above the target. That worker's time limit had twice cut its gradient to 1 of 16 minibatches.
+The residuals of all 16 had been estimated by then, and the limit was checked before the first backward pass, which has room for about five. A gradient now has at least the minibatches of that pass.
+
+| | Gradients with at most 2 minibatches | Mean of 16 over the minibatches used | Loss |
+|---|---|---|---|
+| Before, three runs | 3% to 8% | 1.7 to 2.4 | 0.0988 to 0.0992 |
+| After, two runs | 0.1% | 1.2 | 0.0986 and 0.0987, nobody named |
+
+The two runs were on a third set of machines, whose gradients took 1.5 times as long. They took 95 and 97 s, and in the second a worker started too late for it to count. So the change's cost in time is not measured.
+A third run and one of `torchft` failed there, because I started each before the previous run had ended.
+
 ## Wrong guess
 
 I expected a fixed cost in the first rounds, such as page faults or TCP's slow start. Most of it is work that the sampling saves only later, and every peer that samples has it too.

@@ -27,7 +27,7 @@ The profile is still flat: no function has more than 3.2% by itself.
 | recovery 9100093, 9100958 | Equal weights, 60% from the optimum | The control job added its worker too late and named it, so its error was normalized to 0 | Check fixed: the control provisions the added workers |
 | 9100605 | Repairs exceeded the longest absence | A worker without rows never reported that, so the protocol counted it as absent, and the check did not | Check changed: it counts that worker too |
 | 720684 | An exception in the audit | The simulator read a corrupted log after its recovery, and before the commit that voids it | Simulator fixed |
-| 9100211, 9101191 | An unnamed worker is 7% and 19% low | A repayment ended 54 and 41 steps before the job. A momentum of 0.9 damps an oscillation by only 0.95 in a step, which leaves 6% and 12% of it. That is by arithmetic | 9100211 passes since [a later change](absence-wait.md). **9101191 is open,** and has no stored case |
+| 9100211, 9101191 | An unnamed worker is 7% and 19% low | A repayment ended 54 and 41 steps before the job. A momentum of 0.9 damps an oscillation by only 0.95 in a step, which leaves 6% and 12% of it. That is by arithmetic | 9100211 passes since [a later change](absence-wait.md). **9101191 is open,** and is an expected failure |
 | 9100112, 9100541, 9100639 | Weights 3% to 15% from the optimum | With overlap, the model oscillates at these rates. Two of the controls are 3.5% and 9% off too. All three pass without overlap | **Open.** 9100112 is an expected failure |
 | 9100145 | The limit of 2,000,000 events | Its rounds take three liveness timeouts, so every tick gossips. It made 101 entries | Not run to its end |
 | 9100366 | One of 34 workers had no final model after 15 s | It had 19 of a checkpoint's 41 stripes, and finished after the firewalls were lifted. I did not find out why the download was slow | **Open.** Not stored, because it takes 280 s |
