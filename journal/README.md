@@ -378,6 +378,7 @@ Begin with [that decision](replicated-log.md).
 - [Step hooks that read the module were refused](step-hooks.md)
 - [A step used values that other leaders lacked](tensors-outside-the-optimizer.md)
 - [Lookahead failed with a traceback](uninitialized-wrapper.md)
+- [ONNX Runtime dialled its vendor](onnx-runtime-telemetry.md)
 - [Adam undertrained small features in a large module](unscaled-features-with-adam.md)
 - [An optimizer that stored a time stalled its job](unsigned-steps.md)
 - [`train` succeeded with an untrained or foreign PyTorch model](untrained-factory-models.md)

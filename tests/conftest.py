@@ -3,6 +3,8 @@ import signal
 
 # OpenBLAS reads this when NumPy is first imported. Its threads would slow parallel tests down.
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+# A thread of ONNX Runtime would otherwise dial its vendor, also through the proxy of a later test.
+os.environ["ORT_DISABLE_TELEMETRY"] = "1"
 
 import pytest
 

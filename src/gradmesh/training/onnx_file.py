@@ -1,5 +1,6 @@
 """ONNX export. It loads the packages of the `onnx` extra only when it writes a file."""
 
+import os
 from importlib.util import find_spec
 from pathlib import Path
 from typing import TYPE_CHECKING
@@ -45,6 +46,8 @@ def save_onnx_model(
     """Write a graph from the arrays of a `Batch` to the scores of `Trainer.predict`."""
     if not all(map(find_spec, ("onnx", "onnxruntime", "onnxscript"))):
         raise InputError(f"{path}: ONNX export needs an extra; run: pip install 'gradmesh[onnx]'")
+    # ONNX Runtime, which checks the graph of a module, would report its use to its vendor.
+    os.environ.setdefault("ORT_DISABLE_TELEMETRY", "1")
     from onnx.checker import MAXIMUM_PROTOBUF
     from onnx.helper import set_model_props
 
