@@ -36,6 +36,17 @@ The earlier failures: 8200159 passes with and without `--recovery`, but its forb
 With `--recovery`, 8300035 and 8200085 pass if the limit is 8,000,000 events. The limit was not changed.
 Recovery seed 8100031 still failed by 2.2%, with overlap and a removal 17 steps before the end. It passes on `931325e0`, and I did not establish which change did that.
 
+## A last run on one commit
+
+Commit `5e1d12eb` then ran seeds 720,000 to 721,399 and 782 new ones, in the order of their numbers, on Python 3.11.
+
+| Seed | Symptom | State |
+|---|---|---|
+| 720041 | A job of 20 rounds with a dead worker went back from position 13 to 5 until its repair rounds were used up, and named a worker that had returned. It had passed earlier | **Open,** and an expected failure. The job is too short for weight factors, but its need seems to assume them, so an extension does not reduce it |
+| 9200265 | A weight is 5.8% off, against 2.5% without faults | **Open,** not diagnosed |
+| 9200483 | It names a worker that could contribute | **Open,** not diagnosed |
+| 9200368 | The limit of 2,000,000 events | Not run to its end |
+
 ## `named_without_cause`
 
 Release 0.5.0 excused only a worker that could not contribute shortly before the end, or whose amendment followed the last step. Without today's further exemptions, 172 of 1,825 results would fail:
