@@ -60,15 +60,20 @@ def sign_amendment(
     action: AmendmentAction,
     member: Member | None = None,
     shard: ShardStatistics = UNKNOWN_SHARD,
+    row_count: int | None = None,
     **fields: Any,
 ) -> Kit:
-    """Return `kit` with one more amendment. `member` is None if the change concerns no member."""
+    """Return `kit` with one more amendment. `member` is None if the change concerns no member.
+
+    Args:
+        row_count: It sets an added worker's weight. The default is that of `shard`.
+    """
     earlier = kit.signed_amendments
     digest = compute_digest(earlier[-1]) if earlier else b""
     member = member or kit.manifest.members[0]
     record = AmendmentRecord(
         amendment=Amendment(len(earlier) + 1, action, member, previous_digest=digest, **fields),
-        row_count=shard.row_count,
+        row_count=shard.row_count if row_count is None else row_count,
         shard_fingerprint=shard.fingerprint,
         shard_location=shard.location,
         row_digest=compute_row_digest(shard) if shard.row_count else "",

@@ -1,15 +1,21 @@
 """Describes and checks the shard of a member that is added or updated."""
 
+import logging
+from collections.abc import Mapping
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 
+import numpy as np
 from msgspec.structs import replace
 
 from gradmesh.client.cluster import Cluster
+from gradmesh.client.present_shards import PresentShard
 from gradmesh.client.run_directory import RunDirectory
 from gradmesh.data.merged_statistics import CLIP_LIMIT
 from gradmesh.data.reader import encode_file
 from gradmesh.data.shard_fingerprint import compute_shard_fingerprint, find_digests
+from gradmesh.data.shard_id import DIRECTORY_ID_PREFIX
 from gradmesh.data.shards import find_shared_path, list_data_files
 from gradmesh.data.statistics import ShardStatistics, compute_statistics
 from gradmesh.errors import InputError
@@ -18,6 +24,8 @@ from gradmesh.provisioning.shard_identity import compute_row_digest
 from gradmesh.provisioning.statistics_file import read_statistics
 
 UNKNOWN_SHARD = ShardStatistics(path="", row_count=0, positive_count=0, columns={})
+
+_logger = logging.getLogger(__name__)
 
 
 def describe_shard(
@@ -28,13 +36,13 @@ def describe_shard(
     if data_path is not None:
         if cluster.run is not None:
             _check_shard_is_new(cluster, cluster.run, index, data_path)
-        encode = partial(encode_file, encoding=manifest.encoding, config=manifest.job.data)
+        encode = partial(encode_file, encoding=manifest.encoding, config=cluster.job.data)
         if sum(len(batch.labels) for file in list_data_files(data_path) for batch in encode(file)):
             return compute_shard_statistics(cluster, data_path)
     elif cluster.run is not None:
         raise InputError("--data is missing; a run needs the path of the new worker's shard")
     elif statistics_path is not None:
-        shard = read_statistics(statistics_path, manifest.job.data, manifest.encoding)
+        shard = read_statistics(statistics_path, cluster.job.data, manifest.encoding)
         if shard.row_count and (
             names := manifest.encoding.get_column_names() - shard.columns.keys()
         ):
@@ -52,11 +60,11 @@ def compute_shard_statistics(cluster: Cluster, path: Path) -> ShardStatistics:
     """A manifest without `row_digests` is from a release that accepted more kinds of values."""
     manifest = cluster.kit.manifest
     if any(manifest.row_digests):
-        return compute_statistics(path, manifest.job.data)
+        return compute_statistics(path, cluster.job.data)
     numeric_names = tuple(feature.name for feature in manifest.encoding.numeric_features)
     key_names = tuple(feature.name for feature in manifest.encoding.categorical_features)
     config, names = (
-        replace(manifest.job.data, categorical=key_names, numeric=numeric_names),
+        replace(cluster.job.data, categorical=key_names, numeric=numeric_names),
         manifest.encoding.get_column_names(),
     )
     return compute_statistics(path, config, allows_merged_keys=True, column_names=names)
@@ -97,32 +105,110 @@ def check_rows_are_new(cluster: Cluster, own_index: int, shard: ShardStatistics)
             )
 
 
+def check_shard_is_unused(
+    cluster: Cluster,
+    shard: ShardStatistics,
+    data_path: Path | None,
+    others: Mapping[int, PresentShard],
+) -> None:
+    """Compare `shard` with the files that the members in `others` have now."""
+    signed_shards = cluster.kit.get_signed_shards()
+    owners = [
+        i for i, other in signed_shards.items() if "" != other.location.id == shard.location.id
+    ]
+    for index, other in others.items():
+        overlap = other.measure_overlap(shard, data_path)
+        is_used = (overlap or 0) > 0.5
+        if index in owners and not shard.location.id.startswith(DIRECTORY_ID_PREFIX):
+            is_used = True
+        elif index in owners:
+            # Machines from one disk image can have directories with equal IDs and other files.
+            is_used = owners == [index] if overlap is None else overlap > 0
+        if is_used:
+            raise InputError(
+                f"{shard.path} is the shard of worker {index}, or most of it; name another shard, "
+                f"or remove worker {index} first. If these files have moved out of its shard, "
+                "first sign the remainder with `gradmesh members update`. If only the directories' "
+                f"IDs are equal, start worker {index} first"
+            )
+
+
 def find_predecessor(
     cluster: Cluster, shard: ShardStatistics, data_path: Path | None
 ) -> int | None:
     """Return the latest former member that had this shard, unless it has a successor."""
     membership, kit = cluster.membership, cluster.kit
-    fingerprints = dict(enumerate(kit.manifest.shard_fingerprints)) | {
+    signed_shards = kit.get_signed_shards(with_former_members=True)
+    member_ids = {signed_shards[index].location.id for index in membership.members}
+    last_fingerprints = {
         record.amendment.member.index: record.shard_fingerprint
         for record in kit.list_records()
-        if record.amendment.action == "add"
+        if record.amendment.action in ("remove", "revoke") and record.shard_fingerprint
     }
     succeeded = {amendment.predecessor_index for amendment in membership.amendments}
     for index in sorted(membership.former_members.keys() - succeeded, reverse=True):
+        signed, last_shard = signed_shards[index], last_fingerprints.get(index, ())
         has_path = (
             cluster.run
             and data_path
             and cluster.run.find_shard(index).resolve() == data_path.resolve()
         )
-        if has_path or not set(shard.fingerprint).isdisjoint(fingerprints.get(index, ())):
+        has_id = signed.location.id == shard.location.id not in {"", *member_ids}
+        has_files = any(
+            PresentShard(fingerprint, None, None).measure_overlap(shard, data_path)
+            for fingerprint in (signed.fingerprint, last_shard)
+        )
+        if has_path or has_id or has_files:
             return index
     return None
 
 
-def check_objective_weight(cluster: Cluster, shard: ShardStatistics) -> None:
+def scale_row_count(
+    cluster: Cluster,
+    shard: ShardStatistics,
+    others: Mapping[int, PresentShard],
+    predecessor: int | None,
+) -> int:
+    """Return the row count to sign. It gives `shard` its share of the members' present rows.
+
+    The weights of `others` follow from their signed row counts, however they have grown since.
+    """
+    kit = cluster.kit
+    if kit.manifest.job.data.weighting != "rows" or not shard.row_count:
+        return shard.row_count
+    signed_counts = {index: kit.get_row_count(index) for index in others}
+    ratios = {
+        index: row_count / signed_counts[index]
+        for index, other in others.items()
+        if signed_counts[index] and (row_count := _count_present_rows(cluster, other))
+    }
+    if not ratios:
+        if predecessor is not None and (row_count := kit.get_row_count(predecessor)):
+            return row_count
+        _logger.warning(
+            "no member has reported its rows, so the weight of %s is relative to the shards as "
+            "they were signed. If they have grown, remove this worker, and add it while they run",
+            shard.path,
+        )
+        return shard.row_count
+    # Reports are not signed, so the extreme ones count as the nearest that must be true.
+    ordered, false_count = sorted(ratios.values()), cluster.count_false_answers(len(ratios))
+    limited = np.clip(list(ratios.values()), ordered[false_count], ordered[-1 - false_count])
+    growth = np.average(limited, weights=[signed_counts[index] for index in ratios])
+    return max(1, round(shard.row_count / float(growth)))
+
+
+def _count_present_rows(cluster: Cluster, shard: PresentShard) -> int | None:
+    with suppress(InputError):
+        if shard.row_count is None and shard.path:
+            return compute_shard_statistics(cluster, shard.path).row_count
+    return shard.row_count
+
+
+def check_objective_weight(cluster: Cluster, shard: ShardStatistics, row_count: int) -> None:
     """A standardized feature's gradient can reach `CLIP_LIMIT`, and an overflow ends the worker."""
     manifest = cluster.kit.manifest
-    weight = manifest.compute_objective_weight(shard.row_count)
+    weight = manifest.compute_objective_weight(row_count)
     max_weight = manifest.create_protocol_settings().max_gradient_value / CLIP_LIMIT
     if weight > max_weight:
         raise InputError(

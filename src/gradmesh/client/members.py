@@ -19,12 +19,16 @@ from gradmesh.client.checkpoints import find_checkpoint_index
 from gradmesh.client.cluster import Cluster
 from gradmesh.client.descriptions import describe_lost_defense, describe_workers
 from gradmesh.client.member_shards import (
+    UNKNOWN_SHARD,
     check_objective_weight,
     check_rows_are_new,
+    check_shard_is_unused,
     compute_shard_statistics,
     describe_shard,
     find_predecessor,
+    scale_row_count,
 )
+from gradmesh.client.present_shards import PresentShard, describe_present_shards
 from gradmesh.client.removals import list_members_with_rows, plan_removal
 from gradmesh.data.statistics import ShardStatistics
 from gradmesh.errors import InputError, prefix_errors
@@ -70,21 +74,26 @@ def add_member(
     with open_authority(path) as (cluster, authority):
         member = _create_member(cluster, site, address)
         shard = describe_shard(cluster, member.index, data_path, statistics_path)
+        stored_kit = cluster.kit
         cluster = _update_split_shards(cluster, authority, member.index, shard, data_path)
-        check_rows_are_new(cluster, member.index, shard)
-        check_objective_weight(cluster, shard)
+        others = _check_shard_is_new(cluster, member.index, shard, data_path)
+        predecessor = find_predecessor(cluster, shard, data_path)
+        row_count = scale_row_count(cluster, shard, others, predecessor)
+        check_objective_weight(cluster, shard, row_count)
         member = describe_added_member(cluster.kit.manifest, member, shard)
         credentials = issue_certificate(authority, member.index)
         member = replace(member, public_key=get_public_key(credentials))
-        predecessor = find_predecessor(cluster, shard, data_path)
         check_job_is_unfinished(cluster)
         kit = sign_amendment(
-            cluster.kit, authority, "add", member, shard, predecessor_index=predecessor
+            cluster.kit, authority, "add", member, shard, row_count, predecessor_index=predecessor
         )
         with prefix_errors(f"cannot add worker {member.index}"):
             check_connectivity(kit.create_membership())
         directory = get_worker_kit_directory(cluster.kit_directory, member.index)
-        write_kit(directory, dataclasses.replace(kit, index=member.index, credentials=credentials))
+        # It gets the amendment after the operator's kit, so an interruption causes no conflict.
+        write_kit(
+            directory, dataclasses.replace(stored_kit, index=member.index, credentials=credentials)
+        )
         if cluster.run is not None and data_path is not None:
             cluster.run.link_shard(member.index, data_path)
         store_amendments(cluster, kit.signed_amendments)
@@ -101,11 +110,23 @@ def update_member(
         if not shard.row_count:
             raise InputError("pass the --statistics or the --data of a shard that has rows")
         cluster = _update_split_shards(cluster, authority, index, shard, data_path)
-        check_rows_are_new(cluster, index, shard)
+        _check_shard_is_new(cluster, index, shard, data_path)
         kit = _sign_update(cluster, authority, member, shard)
         if cluster.run is not None and data_path is not None:
             cluster.run.replace_shard(index, data_path)
         store_amendments(cluster, kit.signed_amendments)
+
+
+def _check_shard_is_new(
+    cluster: Cluster, index: int, shard: ShardStatistics, data_path: Path | None
+) -> dict[int, PresentShard]:
+    """Return the shards of the members other than `index`, with which `shard` was compared."""
+    if not shard.row_count:
+        return {}
+    check_rows_are_new(cluster, index, shard)
+    others = describe_present_shards(cluster, cluster.membership.members.keys() - {index})
+    check_shard_is_unused(cluster, shard, data_path, others)
+    return others
 
 
 def _update_split_shards(
@@ -167,9 +188,12 @@ def _sign_removals(
         check_job_is_unfinished(cluster)
     _check_rows_remain(cluster, indexes, action)
     waived = plan_removal(cluster, indexes, is_revocation=action == "revoke")
-    for member in members[:-1]:
-        kit = sign_amendment(kit, authority, action, member)
-    kit = sign_amendment(kit, authority, action, members[-1], waived_indexes=waived)
+    # A successor is recognized by these files, because the signed ones may have expired.
+    shards = describe_present_shards(cluster, indexes)
+    for member in members:
+        shard = replace(UNKNOWN_SHARD, fingerprint=shards[member.index].fingerprint)
+        waived_indexes = waived if member is members[-1] else ()
+        kit = sign_amendment(kit, authority, action, member, shard, waived_indexes=waived_indexes)
     if action == "remove":
         with prefix_errors(f"cannot remove {describe_workers(indexes)}"):
             check_connectivity(kit.create_membership())

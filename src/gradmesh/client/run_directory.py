@@ -120,7 +120,7 @@ class RunDirectory:
 
     @property
     def added_shards_directory(self) -> Path:
-        """Has a symbolic link to the shard of each worker that an amendment added."""
+        """Has a symbolic link to the shard of each worker that was added, or given another path."""
         return self.path / "added-shards"
 
     @property
@@ -153,15 +153,14 @@ class RunDirectory:
             ) from None
 
     def find_shard(self, index: int) -> Path:
-        record = self.read_record()
-        if index < len(record.shards):
+        record, link = self.read_record(), self.added_shards_directory / str(index)
+        if index < len(record.shards) and not os.path.lexists(link):
             return Path(record.job_directory, record.shards[index])
-        link = self.added_shards_directory / str(index)
         # A copy of the run can have the shard itself in place of the link.
         return resolve_directories(link.parent / link.readlink() if link.is_symlink() else link)
 
     def link_shard(self, index: int, data_path: Path) -> None:
-        """Record the shard of an added worker."""
+        """Record a shard that `data.shards` need not name."""
         link = self.added_shards_directory / str(index)
         create_directory(link.parent)
         link.unlink(missing_ok=True)
@@ -171,15 +170,20 @@ class RunDirectory:
     def replace_shard(self, index: int, data_path: Path) -> None:
         """Record `data_path`, with its current files, as the shard of any worker."""
         record = self.read_record()
-        if index >= len(record.shards):
-            return self.link_shard(index, data_path)
-        shards, root, old_name = list(record.shards), record.job_directory, record.shards[index]
-        if (path := resolve_directories(data_path)) != resolve_directories(Path(root, old_name)):
-            shards[index] = str(Path(*path.parts)).removeprefix(f"{root}/")
-        files = {n: f for n, f in record.files.items() if not Path(n).is_relative_to(old_name)}
-        for file in list_compared_files(Path(root, shards[index]), record.job_document):
+        root = record.job_directory
+        shard_name = record.shards[index] if index < len(record.shards) else None
+        if shard_name is None or resolve_directories(data_path) != resolve_directories(
+            Path(root, shard_name)
+        ):
+            self.link_shard(index, data_path)
+            return
+        files = {n: f for n, f in record.files.items() if not Path(n).is_relative_to(shard_name)}
+        for file in list_compared_files(Path(root, shard_name), record.job_document):
             name = str(Path(*file.parts))
-            name = name if os.path.isabs(shards[index]) else name.removeprefix(f"{root}/")
+            name = name if os.path.isabs(shard_name) else name.removeprefix(f"{root}/")
             files[name] = fingerprint_file(file, record.files.get(name))
-        record = msgspec.structs.replace(record, shards=shards, files=files)
-        return write_atomically(self.record_path, msgspec.json.encode(record))
+        record = msgspec.structs.replace(record, files=files)
+        write_atomically(self.record_path, msgspec.json.encode(record))
+        if os.path.lexists(link := self.added_shards_directory / str(index)):
+            link.unlink()
+            sync_directory(link.parent)

@@ -12,7 +12,7 @@ from gradmesh.errors import translate_os_errors
 from gradmesh.objects import find_object
 from gradmesh.paths import is_directory, resolve_path
 
-TABLE_ID_PREFIX = "table:"
+TABLE_ID_PREFIX, DIRECTORY_ID_PREFIX = "table:", "directory:"
 _AT_FDCWD = -100
 _STATX_INO_AND_BTIME = 0x900
 # struct statx: stx_mask, stx_ino, and the seconds and nanoseconds of stx_btime.
@@ -49,4 +49,4 @@ def read_shard_id(path: Path) -> str:
         statx(_AT_FDCWD, os.fsencode(path), 0, _STATX_INO_AND_BTIME, buffer)
     mask, inode, seconds, nanoseconds = _STATX.unpack(buffer.raw)
     has_fields = mask & _STATX_INO_AND_BTIME == _STATX_INO_AND_BTIME and seconds
-    return f"directory:{inode}-{seconds}.{nanoseconds:09}" if has_fields else ""
+    return f"{DIRECTORY_ID_PREFIX}{inode}-{seconds}.{nanoseconds:09}" if has_fields else ""

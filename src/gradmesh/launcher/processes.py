@@ -28,6 +28,7 @@ from gradmesh.transport.certificates import check_credentials
 from gradmesh.worker.driver import DriverFactory
 from gradmesh.worker.job_worker import limit_threads, run_worker
 from gradmesh.worker.lifecycle import ObserverFactory
+from gradmesh.worker.shard_monitor import ShardReplacedError
 
 _KILL_POLL_SECONDS = 0.002
 # NumPy and uvloop import these at their first use, which would be in every worker.
@@ -133,6 +134,8 @@ def run_local_worker(
             create_observer=create_observer,
             create_driver=create_driver,
         )
+    except ShardReplacedError:
+        message = "the launcher starts this worker again, with its new shard\n"
     except GradmeshError as error:
         # The lock of a killed process can outlast its entry in the process table briefly.
         is_transient = isinstance(error, DirectoryLockedError)

@@ -1,5 +1,6 @@
 """Refuses to resume a run whose job file or shards have changed. Shards may have moved."""
 
+import dataclasses
 from collections.abc import Collection, Iterator
 from pathlib import Path
 from typing import Any
@@ -50,6 +51,9 @@ def check_run(job_path: Path, document: dict[str, Any], job: Job, run: RunDirect
     kit = load_kit(run.kits_directory)
     signed_shards = kit.get_signed_shards(with_former_members=True)
     former = {i: signed_shards.pop(i) for i in kit.create_membership().former_members}
+    # `members update` has given these workers another path, so their first shards are unused.
+    first_shards = dataclasses.replace(kit, signed_amendments=()).get_signed_shards()
+    former |= {i: first_shards[i] for i in added_shards.keys() & first_shards.keys()}
     names = _assign_shards(run, previous, job_path, shards, former)
     expected = previous if names is None else _rename_shards(previous, names)
     shards = shards if names is None else [job_path.parent / name for name in names.values()]

@@ -1,7 +1,7 @@
-"""The model's quality while the job runs, and the time of each worker's newest row.
+"""The model's quality while the job runs, and the present state of each worker's shard.
 
-Workers gossip one small report each, outside the log and without signatures. No decision of the
-job depends on them. journal/live-quality.md compares the alternatives.
+Workers gossip one small report each, outside the log and without signatures. No decision of a
+worker depends on them. journal/live-quality.md compares the alternatives.
 """
 
 import math
@@ -18,7 +18,7 @@ from gradmesh.protocol import MemberStatus
 _Count = Annotated[int, Meta(ge=0, le=2**48)]
 _Value = Annotated[float, Meta(ge=0, le=1000)]
 
-# A larger job reports less often, so a link carries at most about 8 kB a second.
+# A larger job reports less often, so a link carries at most about 20 kB a second.
 _REPORTS_PER_SECOND = 100
 
 
@@ -42,17 +42,30 @@ class SiteQuality(Quality, frozen=True, array_like=False):
         return Quality(*(getattr(self, name) for name in Quality.__struct_fields__))
 
 
+class FileSample(Struct, frozen=True, array_like=True):
+    """The `ShardFingerprint` of a directory's files, and the amendments at their last change."""
+
+    membership_version: _Count
+    digests: Annotated[
+        tuple[tuple[_Count, Annotated[str, Meta(pattern="^[0-9a-f]{16}$")]], ...],
+        Meta(max_length=4),
+    ]
+
+
 class WorkerReport(Struct, frozen=True, array_like=True):
     """A report with a higher `round` replaces this one.
 
     Attributes:
         newest_row_time: In seconds since 1970. None without `data.time_column`.
+        row_count: The rows of its shard, within the window.
     """
 
     index: _Count
     round: _Count
     newest_row_time: Annotated[float, Meta(ge=-1e13, le=1e13)] | None = None
     quality: Quality | None = None
+    row_count: _Count | None = None
+    files: FileSample | None = None
 
 
 class QualityBoard:

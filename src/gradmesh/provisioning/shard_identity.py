@@ -40,12 +40,14 @@ class ShardRecord(Struct, frozen=True):
         path: Without symbolic links.
         accepted_digests: The signed digests that it matched, also those of other workers.
         shard_id: See `read_shard_id`.
+        signed_fingerprint: The worker's signed one at that start. 0.6.0 and earlier have none.
     """
 
     path: bytes = b""
     fingerprint: ShardFingerprint = ()
     accepted_digests: frozenset[FileDigest] = frozenset()
     shard_id: str = ""
+    signed_fingerprint: ShardFingerprint | None = None
 
 
 def describe_duplicate_shards(shards: Sequence[ShardStatistics]) -> Iterator[str]:
@@ -77,6 +79,14 @@ def check_own_shard(
     """
     previous, files = _read_record(state_directory), list_data_files(path)
     fingerprints = {i: shard.fingerprint for i, shard in shards.items()}
+    signed_fingerprint = fingerprints.get(index, ())
+    # After `members update`, the files of earlier starts no longer identify the shard.
+    is_updated = bool(signed_fingerprint) and previous.signed_fingerprint not in (
+        None,
+        signed_fingerprint,
+    )
+    if is_updated:
+        previous = ShardRecord(accepted_digests=previous.accepted_digests)
     signed_digests = frozenset().union(*fingerprints.values())
     found_digests = find_digests(files, signed_digests.union(previous.fingerprint))
     record = ShardRecord(
@@ -84,12 +94,13 @@ def check_own_shard(
         compute_shard_fingerprint(files),
         signed_digests & found_digests,
         shard_id := read_shard_id(path),
+        signed_fingerprint,
     )
     # Machines from one disk image can have directories with equal IDs.
     owners = [i for i, shard in shards.items() if shard_id and shard.location.id == shard_id]
     own_id = previous.shard_id or (shards[index].location.id if index in shards else "")
     has_own_id = index in owners or "" != shard_id == own_id
-    own_fingerprints = (fingerprints.get(index, ()), previous.fingerprint)
+    own_fingerprints = (signed_fingerprint, previous.fingerprint)
     own_overlap = max(compute_overlap(own, found_digests) for own in own_fingerprints)
     new_digests = found_digests - previous.accepted_digests
     other_overlap, other_index = max(
@@ -102,6 +113,8 @@ def check_own_shard(
         problem = f"{path} has files of worker {other_index}, but the kit is for worker {index}"
     elif owners and not has_own_id and not own_overlap:
         problem = f"{path} is the shard of worker {owners[0]}, but the kit is for worker {index}"
+    elif is_updated and own_overlap <= 0.5 and not has_own_id:
+        problem = f"{path} is not the shard that `members update` has signed for worker {index}"
     elif any(own_fingerprints) and not own_overlap and not has_own_id:
         problem = f"{path} has none of the files that identify the shard of worker {index}"
         is_other_table = own_id.startswith(TABLE_ID_PREFIX)

@@ -34,7 +34,7 @@ from gradmesh.worker.publication import (
 )
 from gradmesh.worker.quality_gossip import QualityGossip, has_reports
 from gradmesh.worker.query_handler import answer_query
-from gradmesh.worker.shard_learner import add_rejected_files
+from gradmesh.worker.shard_learner import ShardLearner, add_rejected_files
 from gradmesh.worker.successors import SuccessorClient
 
 # journal/worker-process.md has the measurements behind this limit.
@@ -42,7 +42,10 @@ _MAX_INLINE_SECONDS = 0.005
 
 
 class WorkerDriver(EndpointDriver):
-    """`result` is the final model, once it has been saved."""
+    """`result` is the final model, once it has been saved.
+
+    `has_replaced_shard` is set if the worker stops only to open the shard that has been signed.
+    """
 
     def __init__(self, components: WorkerComponents) -> None:
         super().__init__(components)
@@ -68,8 +71,10 @@ class WorkerDriver(EndpointDriver):
         self._is_poll_scheduled = False
         self._reported_progress: tuple[int | None, bool] = (None, False)
         self.result: TrainedModel | None = None
+        self.has_replaced_shard = False
 
     def request_stop(self) -> None:
+        self.has_replaced_shard = False
         self._node.request_stop()
         self._advance_core()
 
@@ -144,7 +149,11 @@ class WorkerDriver(EndpointDriver):
         self._is_poll_scheduled = False
         if self._outcome.done():
             return
-        node, now = self._node, self._read_time()
+        node, now, learner = self._node, self._read_time(), self.components.learner
+        is_running = not (node.is_stopping or node.is_over)
+        if is_running and isinstance(learner, ShardLearner) and learner.is_shard_replaced():
+            self.has_replaced_shard = True
+            node.request_stop()
         # The learner's thread would compete with the sends for the GIL, and delay other workers.
         for action in sorted(node.poll(now), key=_is_learner_call):
             if isinstance(action, Send):

@@ -13,6 +13,7 @@ from threadpoolctl import ThreadpoolController
 
 from gradmesh.arrays import FloatVector
 from gradmesh.data.batch import BatchSource
+from gradmesh.data.config import DataConfig
 from gradmesh.data.growing_shard import GrowingShard, get_latest_sampler
 from gradmesh.data.sampler import ShardSampler
 from gradmesh.data.validation import CountedSource, Split
@@ -43,6 +44,7 @@ from gradmesh.worker.process import run_learner
 from gradmesh.worker.publication import TrainedModel
 from gradmesh.worker.scoring_learner import ScoringLearner
 from gradmesh.worker.shard_learner import ShardLearner
+from gradmesh.worker.shard_monitor import ShardMonitor
 
 # A process reads at most this many rounds beyond the data position of its stored version.
 _MAX_UNAPPLIED_ROUNDS = 3
@@ -81,20 +83,32 @@ def run_worker(
         kit = dataclasses.replace(kit, manifest=manifest)
     limit_threads(thread_count)
     create_model = partial(create_initial_model, kit, trainer)
+    membership = kit.create_membership()
 
     @contextmanager
     def open_learner(step_index: int, event_log: EventLog) -> Iterator[Learner]:
+        # A read-only or restored kit can lack amendments that the log has.
+        logged_kit = dataclasses.replace(kit, signed_amendments=tuple(membership.signed_amendments))
+        config = manifest.job.apply_overrides(membership.overrides).data
         shard_record = check_own_shard(
             data_path,
             index,
-            kit.get_signed_shards(),
+            logged_kit.get_signed_shards(),
             state_directory,
             event_log.write_event,
             accept_new_data=accept_new_data,
         )
         roles = create_row_roles(manifest, kit.get_row_count(index))
-        create = partial(create_sampler, manifest, index, data_path, may_fork=may_fork, roles=roles)
-        shard = _open_shard(manifest, create, data_path, state_directory, event_log)
+        create = partial(
+            create_sampler,
+            manifest,
+            index,
+            data_path,
+            may_fork=may_fork,
+            roles=roles,
+            config=config,
+        )
+        shard = _open_shard(manifest, config, create, data_path, state_directory, event_log)
         with _close_on_thread(shard), ExitStack() as stack:
             # A shard that does not fit the encoding must fail before the worker joins.
             shard.read_batch(step_index)
@@ -105,7 +119,9 @@ def run_worker(
                     f"{row_count:,}; mount or restore its shard, and start it again"
                 )
             save_shard_record(state_directory, shard_record)
-            signed_digests = kit.get_signed_shards(with_former_members=True)[index].fingerprint
+            signed_digests = logged_kit.get_signed_shards(with_former_members=True)[
+                index
+            ].fingerprint
             has_signed_files = shard_record.accepted_digests.issuperset(signed_digests)
             store = ValidationStore(state_directory, event_log.write_event, has_signed_files)
             initial = create_model() if manifest.initial_digest else None
@@ -120,7 +136,9 @@ def run_worker(
                 learner = stack.enter_context(closing(scorer))
             if isinstance(shard, GrowingShard):
                 shard.start_scanning(manifest.job.data.rescan_seconds)
-            yield ShardLearner(learner, shard, manifest.job.data)
+            monitor = ShardMonitor(logged_kit, index, membership, shard_record.shard_id)
+            stack.callback(monitor.close)
+            yield ShardLearner(learner, shard, manifest.job.data, membership.overrides, monitor)
 
     return run_learner(
         kit,
@@ -128,6 +146,7 @@ def run_worker(
         create_model,
         open_learner,
         partial(save_trained_model, state_directory / MODEL_FILE_NAME, manifest, trainer=trainer),
+        membership=membership,
         host=host,
         create_observer=create_observer,
         create_driver=create_driver,
@@ -216,6 +235,7 @@ def _close_on_thread(shard: ShardSampler | GrowingShard) -> Iterator[None]:
 
 def _open_shard(
     manifest: Manifest,
+    config: DataConfig,
     create: Callable[..., ShardSampler],
     path: Path,
     state_directory: Path,
@@ -232,5 +252,5 @@ def _open_shard(
         cache_directory,
         event_log.write_event,
         _MAX_UNAPPLIED_ROUNDS * manifest.create_protocol_settings().local_steps,
-        manifest.job.data,
+        config,
     )

@@ -1,5 +1,7 @@
 """`gradmesh worker`: one worker of a provisioned job, from paths and addresses."""
 
+import gc
+from contextlib import suppress
 from pathlib import Path
 
 from gradmesh.provisioning.factory_path import allow_factory_import
@@ -8,6 +10,7 @@ from gradmesh.provisioning.topology import parse_address, parse_metrics_address
 from gradmesh.worker.host import WorkerHost
 from gradmesh.worker.job_worker import run_worker
 from gradmesh.worker.model_output import MODEL_FILE_NAME
+from gradmesh.worker.shard_monitor import ShardReplacedError
 from gradmesh.worker.stop_signals import preserve_stop_handlers
 
 
@@ -34,13 +37,17 @@ def run_kit_worker(
         None if metrics is None else parse_metrics_address(str(metrics)),
     )
     host.holds_port_until_exit = holds_port_until_exit
-    with preserve_stop_handlers():
-        result = run_worker(
-            kit,
-            data_path,
-            state_directory,
-            host=host,
-            thread_count=thread_count,
-            accept_new_data=accept_new_data,
-        )
-    return state_directory / MODEL_FILE_NAME if result else None
+    while True:
+        with suppress(ShardReplacedError), preserve_stop_handlers():
+            result = run_worker(
+                kit,
+                data_path,
+                state_directory,
+                host=host,
+                thread_count=thread_count,
+                accept_new_data=accept_new_data,
+            )
+            return state_directory / MODEL_FILE_NAME if result else None
+        # The previous node and its learner form reference cycles that hold the model and the rows.
+        gc.collect()
+        kit, accept_new_data = load_kit(kit_directory), False

@@ -14,6 +14,7 @@ from gradmesh.monitoring.recorder import HistoryRecorder
 from gradmesh.protocol import (
     TICKS_PER_TIMEOUT,
     Learner,
+    Membership,
     Node,
     compute_max_packet_bytes,
     create_status,
@@ -35,6 +36,7 @@ from gradmesh.worker.lifecycle import (
 )
 from gradmesh.worker.publication import TrainedModel
 from gradmesh.worker.recovery import recover_worker
+from gradmesh.worker.shard_monitor import ShardReplacedError
 from gradmesh.worker.signer import CertificateSigner
 
 
@@ -45,6 +47,7 @@ def run_learner(
     open_learner: Callable[[int, EventLog], AbstractContextManager[Learner]],
     save_result: Callable[[TrainedModel], None],
     *,
+    membership: Membership | None = None,
     host: WorkerHost | None = None,
     create_observer: ObserverFactory = create_null_observer,
     create_driver: DriverFactory = WorkerDriver,
@@ -54,6 +57,10 @@ def run_learner(
     Args:
         create_initial_model: Gives the size and the type of the model.
         open_learner: Receives the cursor of the stored log. The first task may have another.
+        membership: That of `kit`. It gets the amendments of the log before `open_learner` runs.
+
+    Raises:
+        ShardReplacedError: The worker has stopped, and must open its shard again.
     """
     index, manifest, host = get_worker_index(kit), kit.manifest, host or WorkerHost()
     job_id, settings = manifest.job_id, manifest.create_protocol_settings()
@@ -63,7 +70,7 @@ def run_learner(
         open_state_directory(kit, state_directory) as (disk, event_log),
         closing(TmpfsCounter(job_id, index)) as counter,
     ):
-        observer, membership = create_observer(index), kit.create_membership()
+        observer, membership = create_observer(index), membership or kit.create_membership()
         write_manifest(state_directory, kit)
         context = JobContext(manifest, settings, membership)
         with explain_amendment_conflict():
@@ -121,4 +128,6 @@ def run_learner(
         if driver.result:
             # A finished worker never votes again.
             delete_counter(job_id, index)
+    if driver.has_replaced_shard:
+        raise ShardReplacedError(f"worker {index} has a new signed shard; start it with that one")
     return driver.result

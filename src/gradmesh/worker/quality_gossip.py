@@ -16,7 +16,7 @@ from gradmesh.worker.shard_learner import ShardLearner
 
 # No packet starts with 0xC1. The last byte is the format version.
 _MAGIC = b"\xc1quality\x01"
-_MAX_REPORT_BYTES = 128
+_MAX_REPORT_BYTES = 256
 
 _decode_reports = create_checked_decoder(msgspec.msgpack.Decoder(list[WorkerReport]))
 
@@ -42,10 +42,8 @@ class QualityGossip:
         board.reports = {
             i: report for i, report in board.reports.items() if i in members and i != node.index
         }
-        if isinstance(learner, ShardLearner) and (
-            report := learner.create_report(node.index, node.state.plan.round)
-        ):
-            board.reports[node.index] = report
+        if isinstance(learner, ShardLearner):
+            board.reports[node.index] = learner.create_report(node.index, node.state.plan.round)
         if not board.reports:
             return
         payload, endpoint = _MAGIC + msgspec.msgpack.encode(board.list_reports()), self._endpoint

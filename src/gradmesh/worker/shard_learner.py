@@ -8,22 +8,41 @@ from gradmesh.data.config import DataConfig
 from gradmesh.data.growing_shard import GrowingShard, get_latest_sampler
 from gradmesh.data.sampler import ShardSampler
 from gradmesh.monitoring.quality import WorkerReport
-from gradmesh.protocol import Gradient, GradientTask, Learner, WorkerStatus, override_table
+from gradmesh.protocol import (
+    Gradient,
+    GradientTask,
+    Learner,
+    Overrides,
+    WorkerStatus,
+    override_table,
+)
 from gradmesh.training.wrapper import LearnerWrapper
 from gradmesh.worker.scoring_learner import ScoringLearner
+from gradmesh.worker.shard_monitor import ShardMonitor
 
 _MAX_LISTED_FILES = 10
 
 
 class ShardLearner(LearnerWrapper):
-    """Sets `Gradient.rejected_file_count` and `has_expired_rows` in the results of `learner`."""
+    """Sets `Gradient.rejected_file_count` and `has_expired_rows` in the results of `learner`.
+
+    Args:
+        config: That of the manifest.
+        overrides: Those with which `shard` was opened.
+    """
 
     def __init__(
-        self, learner: Learner, shard: ShardSampler | GrowingShard, config: DataConfig
+        self,
+        learner: Learner,
+        shard: ShardSampler | GrowingShard,
+        config: DataConfig,
+        overrides: Overrides | None = None,
+        monitor: ShardMonitor | None = None,
     ) -> None:
         super().__init__(learner)
         self._shard = shard
-        self._job_config = self._config = config
+        self._monitor = monitor
+        self._job_config, self._config = config, override_table(config, "data", overrides or {})
         # The cursor at which the window last shrank. Its gradient can be requested again.
         self._shrink_index: int | None = None
 
@@ -56,13 +75,17 @@ class ShardLearner(LearnerWrapper):
             has_expired_rows=gradient.values is not None and has_lost_rows,
         )
 
-    def create_report(self, index: int, round_number: int) -> WorkerReport | None:
-        """Any thread may call this. Return None if there is nothing to report."""
-        newest_time = get_latest_sampler(self._shard).window_rows.newest_time
+    def is_shard_replaced(self) -> bool:
+        return self._monitor is not None and self._monitor.is_shard_replaced()
+
+    def create_report(self, index: int, round_number: int) -> WorkerReport:
+        """A report without values replaces one whose values no longer hold."""
+        sampler, files = get_latest_sampler(self._shard), None
         quality = self._learner.quality if isinstance(self._learner, ScoringLearner) else None
-        if newest_time is None and quality is None:
-            return None
-        return WorkerReport(index, round_number, newest_time, quality)
+        if self._monitor and isinstance(self._shard, GrowingShard):
+            files = self._monitor.get_file_sample(sampler)
+        newest_time = sampler.window_rows.newest_time
+        return WorkerReport(index, round_number, newest_time, quality, sampler.row_count, files)
 
 
 def add_rejected_files(status: WorkerStatus, learner: Learner) -> WorkerStatus:

@@ -1,0 +1,76 @@
+"""The members' shards as they are now. The signed ones may have grown, or their files expired."""
+
+from collections.abc import Collection
+from pathlib import Path
+from typing import NamedTuple
+
+from gradmesh.client.cluster import Cluster
+from gradmesh.client.views import select_view
+from gradmesh.data.shard_fingerprint import (
+    FileDigest,
+    ShardFingerprint,
+    compute_overlap,
+    compute_shard_fingerprint,
+    find_digests,
+)
+from gradmesh.data.shards import list_data_files
+from gradmesh.data.statistics import ShardStatistics
+from gradmesh.monitoring.quality import WorkerReport
+from gradmesh.paths import is_directory, path_exists
+from gradmesh.provisioning.shard_splits import find_local_shard
+
+
+class PresentShard(NamedTuple):
+    """`fingerprint` and `row_count` are from its worker's report, if there is one.
+
+    `path` is set if this machine has the shard.
+    """
+
+    fingerprint: ShardFingerprint
+    row_count: int | None
+    path: Path | None
+
+    def measure_overlap(self, shard: ShardStatistics, data_path: Path | None) -> float | None:
+        """Return the part of the sampled files that `shard` has too, or None without a sample."""
+        fingerprint, overlap = self.fingerprint, 0.0
+        if self.path and is_directory(self.path):
+            files = list_data_files(self.path)
+            overlap = compute_overlap(shard.fingerprint, find_digests(files, shard.fingerprint))
+            fingerprint = compute_shard_fingerprint(files)
+        if not fingerprint:
+            return None
+        digests = set(shard.fingerprint)
+        # One file would also match the digest of any prefix of it, such as a header without rows.
+        if data_path and len(files := list_data_files(data_path)) > 1:
+            digests |= find_digests(files, fingerprint)
+        return max(overlap, compute_overlap(fingerprint, digests))
+
+
+def describe_present_shards(cluster: Cluster, indexes: Collection[int]) -> dict[int, PresentShard]:
+    reports, run, shards = _fetch_reports(cluster), cluster.run, {}
+    signed_shards = cluster.kit.get_signed_shards(with_former_members=True)
+    for index in indexes:
+        path = run.find_shard(index) if run else find_local_shard(signed_shards[index])
+        report = reports.get(index, WorkerReport(index, 0))
+        digests = report.files.digests if report.files else ()
+        shards[index] = PresentShard(
+            tuple(FileDigest(*item) for item in digests),
+            report.row_count,
+            path if path and path_exists(path) else None,
+        )
+    return shards
+
+
+def _fetch_reports(cluster: Cluster) -> dict[int, WorkerReport]:
+    """The report of a dead member outlasts it. One from before an "update" is left out."""
+    result = cluster.query_members()
+    view = select_view(result.statuses, cluster)
+    reports = {r.index: r for a in result.answers if a.status is view for r in a.reports}
+    reports |= {r.index: r for a in result.answers for r in a.reports if r.index == a.status.index}
+    amendments = cluster.membership.amendments
+    versions = {a.member.index: a.version for a in amendments if a.action == "update"}
+    return {
+        index: report
+        for index, report in reports.items()
+        if not report.files or report.files.membership_version >= versions.get(index, 0)
+    }

@@ -1,0 +1,70 @@
+"""Compares the shard that a worker has opened with the signed one, and describes its files."""
+
+import dataclasses
+import weakref
+from contextlib import suppress
+from functools import partial
+
+from gradmesh.data.data_file import DataFile
+from gradmesh.data.sampler import ShardSampler
+from gradmesh.data.shard_fingerprint import compute_shard_fingerprint
+from gradmesh.errors import GradmeshError
+from gradmesh.monitoring.quality import FileSample
+from gradmesh.protocol import Membership
+from gradmesh.provisioning.kit import Kit, SignedShard
+from gradmesh.threads import DaemonExecutor
+
+
+class ShardReplacedError(GradmeshError):
+    """`members update` has signed another shard than the one that the worker had opened."""
+
+
+class ShardMonitor:
+    """`kit` has the amendments with which the shard was opened. The node updates `membership`.
+
+    Args:
+        shard_id: The result of `read_shard_id` for the opened shard.
+    """
+
+    def __init__(self, kit: Kit, index: int, membership: Membership, shard_id: str) -> None:
+        self._kit, self._index, self._membership = kit, index, membership
+        self._shard_id = shard_id
+        self._opened_shard = self._signed_shard = self._get_signed_shard()
+        self._executor = DaemonExecutor("fingerprint")
+        self._sampler: weakref.ref[ShardSampler] | None = None
+        self._sample: FileSample | None = None
+        self._is_sampling = False
+
+    def is_shard_replaced(self) -> bool:
+        """The scans of a directory follow its files, so an equal ID needs no restart."""
+        membership, version = self._membership, len(self._kit.signed_amendments)
+        if amendments := membership.amendments[version:]:
+            signed_amendments = tuple(membership.signed_amendments)
+            self._kit = dataclasses.replace(self._kit, signed_amendments=signed_amendments)
+            if any(a.action == "update" and a.member.index == self._index for a in amendments):
+                self._signed_shard = self._get_signed_shard()
+        has_same_id = "" != self._shard_id == self._signed_shard.location.id
+        is_member = self._index in membership.members
+        return is_member and not has_same_id and self._signed_shard != self._opened_shard
+
+    def get_file_sample(self, sampler: ShardSampler) -> FileSample | None:
+        """Another thread reads the files of a new `sampler`, so the result can be an older one."""
+        if not self._is_sampling and (self._sampler and self._sampler()) is not sampler:
+            self._sampler, self._is_sampling = weakref.ref(sampler), True
+            files = {source.file.name: source.file for source in sampler.window_rows.sources}
+            version = self._membership.version
+            self._executor.submit(partial(self._sample_files, list(files.values()), version))
+        return self._sample if sampler.row_count else None
+
+    def close(self) -> None:
+        self._executor.close_or_abandon()
+
+    def _get_signed_shard(self) -> SignedShard:
+        return self._kit.get_signed_shards(with_former_members=True)[self._index]
+
+    def _sample_files(self, files: list[DataFile], version: int) -> None:
+        # The scans report the errors of a file.
+        with suppress(GradmeshError, OSError):
+            digests = tuple((item.size, item.digest) for item in compute_shard_fingerprint(files))
+            self._sample = FileSample(version, digests)
+        self._is_sampling = False

@@ -1,0 +1,159 @@
+"""`members add` and `update` judge a shard by what the members have now."""
+
+import shutil
+from pathlib import Path
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+import gradmesh
+from gradmesh.client.cluster import open_cluster
+from gradmesh.client.member_shards import UNKNOWN_SHARD, scale_row_count
+from gradmesh.client.members import add_member
+from gradmesh.client.present_shards import PresentShard, describe_present_shards
+from gradmesh.provisioning.kit import load_kit
+from tests.launcher.test_changed_runs import list_shards
+from tests.provisioning.test_deployment import create_site, start_worker, wait_for_members
+from tests.worker.jobs import provision_weight_job
+from tests.worker.test_kit_commands import read_final_weights
+from tests.workspace import ENDLESS_ROUNDS, HOLD_SECONDS, TRAIN, wait_until
+
+KITS = Path("kits")
+COLUMN_COUNT = 4
+
+
+def write_days(workspace, directory, column, days, row_count=20):
+    """The files of `days` replace all others. Each has another size, and so another digest."""
+    names = {f"{day}.csv" for day in days}
+    for day in days:
+        workspace.write_unit_shard(f"{directory}/{day}.csv", column, COLUMN_COUNT, row_count + day)
+    for path in Path(directory).iterdir():
+        if path.name not in names:
+            path.unlink()
+
+
+def count_rows(directory):
+    return sum(len(path.read_text().splitlines()) - 1 for path in Path(directory).iterdir())
+
+
+def get_share(path, index):
+    membership = load_kit(Path(path)).create_membership()
+    weights = {i: membership.objective_weights[i] for i in membership.members}
+    return weights[index] / sum(weights.values())
+
+
+def create_directory_job(workspace, tables=""):
+    data = 'weighting = "rows"\nrescan_seconds = 0.1'
+    workspace.create_weight_job([], ENDLESS_ROUNDS, tables, data)
+    for index in range(3):
+        write_days(workspace, f"shards/{index}", index, range(2), 200)
+
+
+def test_remote_shards_are_recognized_and_weighted_after_all_their_files_have_changed(workspace):
+    create_directory_job(workspace, create_site(workspace, 3, [1]))
+    gradmesh.provision_job("job.toml", "kits")
+    shutil.copytree("shards", "remote")
+    shutil.rmtree("shards")
+    workspace.set_step_seconds(HOLD_SECONDS)
+    workers = [start_worker(workspace, index, f"remote/{index}") for index in range(3)]
+    wait_for_members(workspace, [0, 1, 2])
+    signed_shards = load_kit(KITS).get_signed_shards()
+    for index in range(3):
+        write_days(workspace, f"remote/{index}", index, range(2, 8), 200 * (index + 1))
+
+    def has_present_reports():
+        shards = describe_present_shards(open_cluster(KITS), range(3))
+        return all(
+            shard.row_count == count_rows(f"remote/{index}")
+            and len(shard.fingerprint) == 4
+            and set(shard.fingerprint).isdisjoint(signed_shards[index].fingerprint)
+            for index, shard in shards.items()
+        )
+
+    wait_until(has_present_reports, "the reports of the new files")
+    shutil.copytree("remote/1", "copy")
+    gradmesh.write_statistics("job.toml", "copy", "copy.json")
+    for arguments in ({"data_path": Path("copy")}, {"statistics_path": Path("copy.json")}):
+        with pytest.raises(gradmesh.InputError, match="is the shard of worker 1"):
+            add_member(KITS, **arguments)
+    with pytest.raises(gradmesh.InputError, match="is the shard of worker 1"):
+        gradmesh.update_member("kits", 0, data_path="copy")
+
+    workers[1].kill()
+    gradmesh.remove_member("kits", 1)
+    add_member(KITS, statistics_path=Path("copy.json"))
+    assert load_kit(KITS).create_membership().amendments[-1].predecessor_index == 1
+    row_count = sum(count_rows(f"remote/{index}") for index in range(3))
+    assert get_share(KITS, 3) == pytest.approx(count_rows("copy") / row_count, rel=0.01)
+    for worker in workers:
+        worker.kill()
+
+
+def test_local_shards_are_recognized_and_weighted_without_a_running_worker(workspace):
+    create_directory_job(workspace, create_site(workspace, 3))
+    gradmesh.provision_job("job.toml", "kits")
+    for index in range(3):
+        write_days(workspace, f"shards/{index}", index, range(2, 12), 200)
+    write_days(workspace, "new", 3, range(2, 7), 200)
+    with pytest.raises(gradmesh.InputError, match="is the shard of worker 2"):
+        add_member(KITS, data_path=Path("shards/2"))
+
+    add_member(KITS, data_path=Path("new"))
+
+    row_count = count_rows("new") + 3 * count_rows("shards/0")
+    assert get_share(KITS, 3) == pytest.approx(count_rows("new") / row_count, rel=0.01)
+
+
+def test_false_row_counts_do_not_change_an_added_workers_weight(workspace):
+    provision_weight_job(workspace, 20, 10, data='weighting = "rows"')
+    others = {index: PresentShard((), 20, None) for index in range(20)}
+    others[7] = PresentShard((), 10**12, None)
+    shard = replace(UNKNOWN_SHARD, row_count=400)
+    assert scale_row_count(open_cluster(KITS), shard, others, None) == 40
+
+
+def test_the_successor_of_an_updated_worker_takes_over_its_debt(workspace):
+    workspace.create_weight_job([2] * 3, column_count=COLUMN_COUNT)
+    list_shards()
+    workspace.write_unit_shard("new.csv", 3, COLUMN_COUNT)
+    gradmesh.update_member("run", 2, data_path="new.csv")
+    gradmesh.remove_member("run", 2)
+    gradmesh.add_member("run", data_path=shutil.copy("new.csv", "copy.csv"))
+    assert load_kit(Path("run/kits")).create_membership().amendments[-1].predecessor_index == 2
+
+
+def test_a_running_worker_of_a_run_trains_on_its_updated_shard(workspace):
+    workspace.create_weight_job([2] * 3, rounds=600, column_count=COLUMN_COUNT)
+    workspace.set_step_seconds(10 * HOLD_SECONDS)
+    launcher = workspace.start(*TRAIN)
+    workspace.wait_for_round(2)
+    workspace.write_unit_shard("new.csv", 3, COLUMN_COUNT)
+
+    workspace.run("members", "update", "run", 2, "--data", "new.csv")
+    wait_until(lambda: Path("run/workers/2/events.jsonl").read_text().count('"start"') == 2)
+    workspace.wait_for_round(1 + max(worker.round for worker in workspace.get_workers()))
+    workspace.set_step_seconds(0)
+
+    workspace.finish(launcher)
+    np.testing.assert_allclose(workspace.read_weights(), [1 / 3, 1 / 3, 0, 1 / 3], atol=0.01)
+    assert list_shards() == {0: "shards/0.csv", 1: "shards/1.csv", 2: "new.csv"}
+
+
+def test_a_deployed_worker_opens_its_updated_shard_or_exits(workspace):
+    provision_weight_job(workspace, 3, 600, column_count=5)
+    workers = {index: start_worker(workspace, index) for index in range(3)}
+    wait_for_members(workspace, [0, 1, 2])
+    workspace.write_unit_shard("shards/1.csv", 3, 5)
+    workspace.write_unit_shard("new.csv", 4, 5)
+
+    gradmesh.update_member("kits", 1, data_path="shards/1.csv")
+    wait_until(lambda: Path("state/1/events.jsonl").read_text().count('"start"') == 2)
+    wait_for_members(workspace, [0, 1, 2])
+    gradmesh.update_member("kits", 2, data_path="new.csv")
+
+    assert "`members update` has signed" in workspace.finish(workers[2], exit_code=2)
+    workers[2] = start_worker(workspace, 2, "new.csv")
+    wait_for_members(workspace, [0, 1, 2])
+    weights = read_final_weights(workspace, workers)
+    np.testing.assert_allclose(weights, [1 / 3, 0, 0, 1 / 3, 1 / 3], atol=0.01)
