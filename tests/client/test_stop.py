@@ -2,6 +2,7 @@
 
 import fcntl
 import os
+import shutil
 import signal
 import struct
 import subprocess
@@ -19,6 +20,8 @@ from gradmesh.provisioning.kit import MANIFEST_FILE_NAME
 from gradmesh.storage.disk import DirectoryDisk
 from gradmesh.storage.lock import LOCK_FILE_NAME
 from gradmesh.transport.errors import LinkError, LinkTimeoutError
+from tests.provisioning.test_deployment import start_worker
+from tests.worker.jobs import provision_weight_job, wait_for_status
 
 QUERY_LOCK = """
 import pathlib, sys
@@ -63,7 +66,7 @@ def test_run_worker_restores_the_signal_handlers(workspace):
 def test_stop_continues_to_query_a_worker_after_a_timeout(workspace, monkeypatch):
     site = f'[[sites]]\nname = "east"\nworkers = 1\naddresses = {workspace.reserve_addresses(1)}\n'
     gradmesh.provision_job(workspace.create_fraud_job(1, tables=site), "kits")
-    replies = [b"", LinkTimeoutError("no reply"), b"", LinkError("nothing listens")]
+    replies = [b"", LinkTimeoutError("no reply"), b"", *[LinkError("nothing listens")] * 2]
 
     async def query_worker(*_):
         if isinstance(reply := replies.pop(0), LinkError):
@@ -76,3 +79,13 @@ def test_stop_continues_to_query_a_worker_after_a_timeout(workspace, monkeypatch
 
     assert gradmesh.stop_job("kits/worker-0") == 1
     assert not replies
+
+
+def test_a_kit_with_another_workers_certificate_stops_nothing_and_says_so(workspace):
+    provision_weight_job(workspace, 2, 100)
+    worker = start_worker(workspace, 0)
+    wait_for_status(workspace, lambda status: status.term)
+    shutil.copytree("kits/worker-0", "mixed")
+    shutil.copy("kits/worker-1/private-key.pem", "mixed/private-key.pem")
+    assert "certificate" in workspace.run("stop", "mixed", exit_code=2)
+    worker.kill()

@@ -128,9 +128,16 @@ async def _query_batch(
             result.failures.append(f"Worker {index} sent an invalid answer: {error}.")
 
     pending = {asyncio.create_task(collect_answer(*item)) for item in addresses.items()}
+
+    async def wait_for_task() -> None:
+        """Raise any error that is no failure of a link, such as that of an invalid certificate."""
+        done, _ = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
+        pending.difference_update(done)
+        await asyncio.gather(*done)
+
     while pending and not result.answers:
-        _, pending = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
+        await wait_for_task()
     with suppress(TimeoutError):
         async with asyncio.timeout(None if needs_all else _STRAGGLER_SECONDS):
             while pending and (needs_all or len(result.answers) < _FIRST_BATCH_SIZE):
-                _, pending = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
+                await wait_for_task()
