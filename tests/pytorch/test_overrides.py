@@ -1,11 +1,16 @@
 """Factories with PyTorch's optimizers follow overrides, or the change is refused."""
 
+from pathlib import Path
+
 import numpy as np
 import pytest
+from msgspec.structs import replace
 from torch.optim import SGD, lr_scheduler
 
 import gradmesh
+from gradmesh.client.authority import open_authority
 from gradmesh.protocol import MAX_ROUNDS, GradientTask, LearnerState, Step
+from gradmesh.provisioning.manifest import sign_document
 from gradmesh.pytorch import TorchTrainer
 from gradmesh.training.config import ModelConfig, TrainingConfig
 from gradmesh.training.learner import create_learner
@@ -118,3 +123,30 @@ def test_an_own_loop_accepts_only_the_keys_of_the_core(workspace):
         gradmesh.change_settings("kits", {RATE: 0.5})
     with pytest.raises(gradmesh.InputError, match="your PyTorch loop"):
         gradmesh.change_settings("kits", {"rounds": 5000})
+
+
+def test_a_manifest_without_fixed_keys_gets_them_from_its_factory(workspace):
+    workspace.write_file(
+        "own_decay.py",
+        "import torch\nfrom gradmesh.pytorch import TorchTrainer\n"
+        "class Model(torch.nn.Linear):\n"
+        "    def forward(self, numeric, categorical):\n"
+        "        return super().forward(numeric)\n"
+        "def create(config, encoding):\n"
+        "    create_module = lambda: Model(encoding.numeric_count, 1)\n"
+        "    create_decay = lambda item, _: torch.optim.lr_scheduler.StepLR(item, 100)\n"
+        "    return TorchTrainer(config, create_module, None, create_decay)\n",
+    )
+    tables = '[model]\nfactory = "own_decay:create"\n' + create_site(workspace, 1)
+    gradmesh.provision_job(workspace.create_fraud_job(1, tables=tables), "kits")
+    with open_authority(Path("kits")) as (cluster, authority):
+        manifest = replace(cluster.kit.manifest, fixed_keys=None)
+        Path("kits/manifest.json").write_bytes(sign_document(authority, manifest))
+
+    with pytest.raises(gradmesh.InputError, match="does not follow"):
+        gradmesh.change_settings("kits", {ROUNDS: 5000})
+    with pytest.raises(gradmesh.InputError, match="cannot finish"):
+        gradmesh.finish_job("kits")
+    assert {RATE, ROUNDS} & gradmesh.get_settings("kits").keys() == {RATE}
+    Path("own_decay.py").unlink()
+    assert "must call the factory" in workspace.run("set", "kits", "rounds=5000", exit_code=2)

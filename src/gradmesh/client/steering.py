@@ -20,6 +20,9 @@ from gradmesh.config_file import convert_document, suggest_name
 from gradmesh.errors import InputError
 from gradmesh.job import Job, check_consistency
 from gradmesh.protocol import ROUNDS_KEY, Overrides
+from gradmesh.provisioning.factory_path import allow_factory_import
+from gradmesh.provisioning.preflight import list_fixed_keys
+from gradmesh.training.factory import create_trainer
 
 # These suit any model, and a program's own loop.
 _LOOP_KEYS = [
@@ -30,8 +33,9 @@ _LOOP_KEYS = [
     "network.linger_seconds",
     "network.reroute_rounds",
 ]
+_RATE_KEY = "training.learning_rate"
 _KEYS = [
-    "training.learning_rate",
+    _RATE_KEY,
     ROUNDS_KEY,
     "training.batch_size",
     "training.local_steps",
@@ -102,8 +106,7 @@ def finish_job(path: Path) -> int:
         job, position, is_finished, _ = _read_progress(cluster)
         if is_finished:
             return 0
-        if ROUNDS_KEY in cluster.kit.manifest.fixed_keys:
-            reason = _explain_refusal(cluster, ROUNDS_KEY)
+        if reason := _explain_factory_refusal(cluster, ROUNDS_KEY):
             raise InputError(f"cannot finish the job early: {reason}")
         store_amendments(
             cluster, sign_amendment(cluster.kit, authority, "finish").signed_amendments
@@ -183,7 +186,24 @@ def _explain_refusal(cluster: Cluster, key: str) -> str:
         return "the job has no data.time_column; start a new job with one"
     if key == "training.max_repair_ratio" and manifest.job.training.is_continuous:
         return "a continuous job repairs no absence"
-    if key in manifest.fixed_keys:
+    return _explain_factory_refusal(cluster, key)
+
+
+def _explain_factory_refusal(cluster: Cluster, key: str) -> str:
+    manifest = cluster.kit.manifest
+    fixed_keys, model = manifest.fixed_keys, manifest.job.model
+    if fixed_keys is None and model.factory and key in (ROUNDS_KEY, _RATE_KEY):
+        directory = Path(cluster.run.read_record().job_directory) if cluster.run else Path.cwd()
+        try:
+            allow_factory_import(model.factory, directory)
+            trainer = create_trainer(model, manifest.encoding)
+            fixed_keys = list_fixed_keys(trainer, manifest.job.training)
+        except InputError as error:
+            return (
+                "the manifest of an earlier release does not say whether the factory's optimizer "
+                f"and scheduler follow that key, so this command must call the factory: {error}"
+            )
+    if key in (fixed_keys or ()):
         return (
             "the factory's own optimizer or scheduler does not follow that key; start a new job, "
             "with this one's export as model.initial"

@@ -50,6 +50,7 @@ class Manifest(Struct, frozen=True, kw_only=True, dict=True):
         has_buffers: Whether the model is a PyTorch module with floating-point buffers.
         row_identity: It selects the validation rows. Manifests of 0.5.0 and earlier have none.
         fixed_keys: The keys whose change a factory's own optimizer or scheduler would not follow.
+            Manifests of 0.5.0 and earlier have None.
         mean_weight: The result of `compute_common_mean_weight`.
         gossip_job: The tables from which `job` was converted, if an earlier release signed them.
     """
@@ -75,7 +76,7 @@ class Manifest(Struct, frozen=True, kw_only=True, dict=True):
     has_private_inputs: bool = False
     has_buffers: bool = False
     row_identity: RowIdentity | None = None
-    fixed_keys: tuple[str, ...] = ()
+    fixed_keys: tuple[str, ...] | None = None
     mean_weight: float | None = None
     gossip_job: dict[str, Any] | None = None
 

@@ -53,6 +53,7 @@ from gradmesh.training.defaults import (
 from gradmesh.training.factory import EXTERNAL_MODEL_MESSAGE, create_example_batch, create_trainer
 from gradmesh.training.model_file import load_model
 from gradmesh.training.regularization import resolve_l2
+from gradmesh.training.trainer import Trainer
 from gradmesh.training.trainer_checks import (
     check_trainer,
     check_use_of_weights,
@@ -226,10 +227,15 @@ def _plan_model(
         manifest = replace(manifest, owned_buckets=find_owned_buckets(shards, job.data, encoding))
     elif training.early_stopping:
         manifest = replace(manifest, loss_scale=measure_loss_scale(trainer, encoding))
-    if list_fixed_keys := getattr(trainer, "list_fixed_keys", None):
-        manifest = replace(manifest, fixed_keys=list_fixed_keys(training))
+    manifest = replace(manifest, fixed_keys=list_fixed_keys(trainer, training))
     manifest = add_profiles(manifest, shards, layout)
     return JobPlan(manifest, shards, layout.parameter_count, parameters)
+
+
+def list_fixed_keys(trainer: Trainer, training: TrainingConfig) -> tuple[str, ...]:
+    """Return `Manifest.fixed_keys`."""
+    list_keys = getattr(trainer, "list_fixed_keys", None)
+    return tuple(list_keys(training)) if list_keys else ()
 
 
 def _resolve_training(
