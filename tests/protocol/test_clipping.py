@@ -1,5 +1,7 @@
 """The rule by which a parent scales its children's pushes."""
 
+import itertools
+import statistics
 from dataclasses import replace
 
 import numpy as np
@@ -167,3 +169,14 @@ def test_a_sum_that_cancels_does_not_shrink_the_radius_of_the_only_other_push():
 def test_zero_vectors_are_not_clipped():
     options = {"zero_label": np.zeros(SIZE), "tensors": (TensorProfile(32, 32),)}
     assert compute_factors(np.zeros((3, SIZE)), **options) == [1, 1, 1]
+
+
+def test_the_factors_do_not_depend_on_how_python_rounds_a_weighted_mean(monkeypatch):
+    """From Python 3.12 on, `statistics.fmean` does not round each product with a weight."""
+    vectors, fmean = draw_vectors(12), statistics.fmean
+    vectors[0] *= 100
+    options = {"counts": [3], "member": {"gradient_scale": 1.7}}
+    expected = compute_factors(vectors, **options)
+    calls = itertools.count(1)
+    monkeypatch.setattr(statistics, "fmean", lambda *x: fmean(*x) * (1 + 2**-50 / next(calls)))
+    assert compute_factors(vectors, **options) == expected and expected[0] < 1

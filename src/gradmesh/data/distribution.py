@@ -71,6 +71,13 @@ def compute_bin_centers(distribution: Distribution) -> NDArray[np.float64]:
     return np.sign(bins) * 2.0 ** (np.abs(bins) / _BINS_PER_OCTAVE + _MIN_EXPONENT)
 
 
+def round_to_bins(distribution: Distribution) -> Distribution:
+    """Return `distribution` with the mean and the variance that its histogram implies."""
+    weights = np.array(list(distribution.histogram.values()))
+    mean, variance = _compute_moments(compute_bin_centers(distribution), weights)
+    return msgspec.structs.replace(distribution, mean=mean, variance=variance)
+
+
 def fit_scaling(feature: NumericFeature, distribution: Distribution) -> NumericFeature:
     """Return `feature` with a transform that gives `distribution` mean 0 and variance 1."""
     center, scale, asinh_scale = distribution.mean, distribution.variance**0.5, None

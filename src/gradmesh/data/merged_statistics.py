@@ -6,6 +6,7 @@ from collections.abc import Sequence
 from functools import partial
 
 import msgspec
+import numpy as np
 
 from gradmesh.data import keys
 from gradmesh.data.column_names import (
@@ -50,7 +51,7 @@ _DATE_NAME = re.compile(r"(^|[^a-z])(date|dob)|date($|[^a-z])|birth")
 def merge_statistics(statistics: Sequence[ShardStatistics], config: DataConfig) -> FeatureEncoding:
     """Return the job's encoding. Shards are weighted as they are in the objective."""
     shards, row_weights = _weigh_shards(statistics, config)
-    positive_rate = _compute_positive_rate(shards, row_weights, config.label)
+    positive_rate = _compute_positive_rate(shards, config)
     version = _get_common_version(shards)
     numeric, timestamps, categorical = [], [], []
     roles = config.get_roles()
@@ -80,7 +81,7 @@ def merge_statistics(statistics: Sequence[ShardStatistics], config: DataConfig) 
         format_version=version,
         label=config.label,
         positive_rate=positive_rate,
-        effective_row_count=_compute_effective_row_count(shards, row_weights),
+        effective_row_count=_compute_effective_row_count(shards, config, positive_rate),
         clip_limit=CLIP_LIMIT if config.standardize else None,
         numeric_features=tuple(numeric),
         timestamp_features=tuple(timestamps),
@@ -113,6 +114,13 @@ def compute_common_mean_weight(
     if config.weight_column is None or config.weighting == "workers":
         return None
     return sum(s.weight_sum for s in statistics) / sum(s.row_count for s in statistics)
+
+
+def compute_row_weight(shards: Sequence[ShardStatistics], job_rate: float) -> float:
+    """Return the factor by which row weights multiply the variance of the shards' gradients."""
+    variances = [shard.compute_label_variances(job_rate) for shard in shards if shard.row_count]
+    weighted, unweighted = map(math.fsum, zip(*variances, strict=True))
+    return weighted / unweighted
 
 
 def merge_frequencies(
@@ -154,29 +162,40 @@ def _sum_weights(shards: Sequence[ShardStatistics], row_weights: Sequence[float]
     return sum(s.profiled_row_count * weight for s, weight in zip(shards, row_weights, strict=True))
 
 
-def _compute_positive_rate(
-    shards: Sequence[ShardStatistics], row_weights: Sequence[float], label: str
-) -> float:
+def _list_objective_weights(shards: Sequence[ShardStatistics], config: DataConfig) -> list[float]:
+    """Return each shard's fraction of the objective, including its row weights."""
+    weights = [
+        1.0 if config.weighting == "workers" else s.weight_sum or s.row_count for s in shards
+    ]
+    total_weight = sum(weights)
+    return [weight / total_weight for weight in weights]
+
+
+def _compute_positive_rate(shards: Sequence[ShardStatistics], config: DataConfig) -> float:
     if not shards:
         raise InputError("data.shards: every shard is empty; select files that have rows")
-    if sum(shard.positive_count for shard in shards) in (0, sum(s.row_count for s in shards)):
+    rates = [shard.positive_rate for shard in shards]
+    if set(rates) in ({0}, {1}):
+        rows = f"row with a positive {config.weight_column!r}" if config.weight_column else "row"
         raise InputError(
-            f"data.shards: column {label!r} has the same value in every row of every shard; "
-            "training needs both classes, so check data.label"
+            f"data.shards: column {config.label!r} has the same value in every {rows} of every "
+            "shard; training needs both classes, so check data.label"
         )
-    pairs = zip(shards, row_weights, strict=True)
-    positive_weight = sum(
-        s.positive_count * (s.profiled_row_count / s.row_count) * w for s, w in pairs
-    )
-    return positive_weight / _sum_weights(shards, row_weights)
+    return float(np.dot(_list_objective_weights(shards, config), rates))
 
 
 def _compute_effective_row_count(
-    shards: Sequence[ShardStatistics], row_weights: Sequence[float]
+    shards: Sequence[ShardStatistics], config: DataConfig, positive_rate: float
 ) -> float:
-    pairs = zip(shards, row_weights, strict=True)
-    squared_weights = [weight**2 * (s.profiled_row_count / s.row_count) for s, weight in pairs]
-    return _sum_weights(shards, row_weights) ** 2 / _sum_weights(shards, squared_weights)
+    """A sample that keeps all rows of a rare label has almost the precision of the whole data."""
+    # A shard that lacks a label does not show the weights of such rows.
+    common_weight = compute_row_weight(shards, positive_rate)
+    row_counts = [
+        shard.row_count
+        / (compute_row_weight([shard], positive_rate) if shard.positive_rate % 1 else common_weight)
+        for shard in shards
+    ]
+    return 1 / math.fsum(np.square(_list_objective_weights(shards, config)) / row_counts)
 
 
 def _is_row_number(name: str, shards: Sequence[ShardStatistics]) -> bool:

@@ -7,6 +7,7 @@ from functools import partial
 from pathlib import Path
 
 import msgspec
+import numpy as np
 
 from gradmesh.data.children import run_in_children
 from gradmesh.data.columns import ColumnSelection
@@ -28,12 +29,20 @@ from gradmesh.errors import InputError
 _logger = logging.getLogger(__name__)
 
 
+class LabelWeights(msgspec.Struct, frozen=True):
+    """The sums of `data.weight_column` and of its square, each for the labels 0 and 1."""
+
+    sums: tuple[float, float]
+    squared_sums: tuple[float, float]
+
+
 class ShardStatistics(msgspec.Struct, frozen=True, kw_only=True):
     """Aggregates of one shard. Their size does not depend on `row_count`.
 
     Attributes:
         sampled_row_count: If set, `columns` count only this many rows, and the other counts are
             estimates from those.
+        label_weights: None without `data.weight_column`, and in files of 0.6.0 and earlier.
     """
 
     format_version: EncodingVersion = ENCODING_VERSION
@@ -46,6 +55,26 @@ class ShardStatistics(msgspec.Struct, frozen=True, kw_only=True):
     sample: RowSample = RowSample()
     weight_sum: float = 0.0
     sampled_row_count: int | None = None
+    label_weights: LabelWeights | None = None
+
+    @property
+    def positive_rate(self) -> float:
+        """The weighted mean label."""
+        if self.label_weights is None:
+            return self.positive_count / self.row_count
+        return self.label_weights.sums[1] / sum(self.label_weights.sums)
+
+    def compute_label_variances(self, job_rate: float) -> tuple[float, float]:
+        """Return the mean square of one row's weight times its label's difference from `job_rate`.
+
+        The weights have the mean 1. The second value is that for equal weights and the same rate.
+        """
+        squares, rate = (job_rate**2, (1 - job_rate) ** 2), self.positive_rate
+        unweighted = (1 - rate) * squares[0] + rate * squares[1]
+        if (weights := self.label_weights) is None:
+            return unweighted, unweighted
+        total = float(np.dot(weights.squared_sums, squares))
+        return self.row_count * total / sum(weights.sums) ** 2, unweighted
 
     @property
     def profiled_row_count(self) -> int:
@@ -84,7 +113,7 @@ def compute_statistics(
     )
     profilers: dict[str, ColumnProfiler] = {}
     files_with_rows: dict[str, DataFile] = {}
-    row_count, positive_count, weight_sum = 0, 0, 0.0
+    row_count, positive_count, weight_sums = 0, 0, np.zeros((2, 2))
     window_rows = select_window_rows(list_data_files(path), config, Memo())
     if window_rows.problems:
         raise InputError(window_rows.problems[0])
@@ -99,7 +128,8 @@ def compute_statistics(
             labels = parse_labels(chunk.pop(normalize_name(config.label)))
             if config.weight_column:
                 weights = parse_weights(chunk.pop(normalize_name(config.weight_column)))
-                weight_sum += float(weights.sum(dtype=float))
+                powers = weights.astype(float), np.square(weights, dtype=float)
+                weight_sums += [np.bincount(labels.astype(int), power, 2) for power in powers]
             if id_column and roles[id_column] in ("id_column", "ignore"):
                 normalize_keys(chunk.pop(id_column))
             if time_name in unused_names:
@@ -124,7 +154,8 @@ def compute_statistics(
             positive_count += int(labels.sum())
     if problems := window_rows.add_row_count(round(scale * row_count)).problems:
         raise InputError(problems[0])
-    if config.weight_column and row_count and not weight_sum:
+    sums, squared_sums = map(tuple, (scale * weight_sums).tolist())
+    if config.weight_column and row_count and not any(sums):
         raise InputError(
             f"{path}: column {config.weight_column!r} is 0 in every row; correct data.weight_column"
         )
@@ -137,7 +168,8 @@ def compute_statistics(
         path=str(path),
         row_count=round(scale * row_count),
         positive_count=round(scale * positive_count),
-        weight_sum=scale * weight_sum,
+        weight_sum=sum(sums),
+        label_weights=LabelWeights(sums, squared_sums) if any(sums) else None,
         sampled_row_count=row_count if scale > 1 else None,
         columns=columns,
         sample=sample_rows(list(files_with_rows.values()), config, kinds),

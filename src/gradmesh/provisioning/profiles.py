@@ -16,7 +16,7 @@ from gradmesh.data.distribution import compute_bin_centers
 from gradmesh.data.encoding import TIMESTAMP_PERIODS_SECONDS, NumericFeature
 from gradmesh.data.frequencies import MIN_FREQUENCY
 from gradmesh.data.key_owners import MIN_OWNED_FRACTION
-from gradmesh.data.merged_statistics import merge_frequencies
+from gradmesh.data.merged_statistics import compute_row_weight, merge_frequencies
 from gradmesh.data.profiling import ColumnStatistics
 from gradmesh.data.statistics import ShardStatistics
 from gradmesh.protocol import Member, TensorProfile
@@ -54,8 +54,10 @@ def add_profiles(
         manifest, input_moments=rounded, has_private_inputs=_has_private_inputs(features, weights)
     )
     members = list(manifest.members)
-    for index, shard_features in zip(indexes, features, strict=True):
-        members[index] = _describe_member(manifest, members[index], shards[index], shard_features)
+    for index, shard_features, weight in zip(indexes, features, weights.tolist(), strict=True):
+        members[index] = _describe_member(
+            manifest, members[index], shards[index], shard_features, weight
+        )
     # These are the residuals of a ridge regression of the label rates on the mean features.
     kernel = _compute_similarities(manifest, features, weights) * weights[:, None] / _RIDGE_PENALTY
     deviations = [members[index].label_deviation for index in indexes]
@@ -65,10 +67,15 @@ def add_profiles(
     return replace(manifest, members=tuple(members), tensors=describe_tensors(manifest, layout))
 
 
-def describe_added_member(manifest: Manifest, member: Member, shard: ShardStatistics) -> Member:
+def describe_added_member(
+    manifest: Manifest, member: Member, shard: ShardStatistics, weight: float | None = None
+) -> Member:
+    """Describe a new or replaced shard. The default objective `weight` follows from its rows."""
     if not shard.row_count:
         return member
-    return _describe_member(manifest, member, shard, _summarize_features(manifest, shard))
+    if weight is None:
+        weight = manifest.compute_objective_weight(shard.row_count)
+    return _describe_member(manifest, member, shard, _summarize_features(manifest, shard), weight)
 
 
 def describe_tensors(manifest: Manifest, layout: ParameterLayout) -> tuple[TensorProfile, ...]:
@@ -113,7 +120,7 @@ def _compute_offset(manifest: Manifest) -> float:
 
 
 def _describe_member(
-    manifest: Manifest, member: Member, shard: ShardStatistics, features: _Features
+    manifest: Manifest, member: Member, shard: ShardStatistics, features: _Features, weight: float
 ) -> Member:
     overall, offset = manifest.bucket_frequencies, _compute_offset(manifest)
 
@@ -128,12 +135,19 @@ def _describe_member(
         (1 + features.means @ features.means) / (1 + means @ means),
         (1 + features.moments.sum()) / (1 + moments.sum()),
     ]
-    noise = _NOISY_POSITIVE_COUNT / max(shard.positive_count, job_rate * shard.row_count)
-    weight = manifest.compute_objective_weight(shard.row_count)
+    row_weight = compute_row_weight([shard], job_rate)
+    positive_count = max(shard.positive_rate, job_rate) * shard.row_count / row_weight
+    scale = math.sqrt(max(ratios) + _NOISY_POSITIVE_COUNT / positive_count)
+    # Row weights can multiply the whole gradient, unless each shard divides them by their mean.
+    mean_weight = (
+        shard.weight_sum / shard.row_count / manifest.mean_weight if manifest.mean_weight else 1
+    )
     return replace(
         member,
-        label_deviation=weight * (shard.positive_count / shard.row_count - job_rate),
-        gradient_scale=round(math.sqrt(max(ratios) + noise), 2),
+        label_deviation=weight * mean_weight * (shard.positive_rate - job_rate),
+        residual_deviation=0.0,
+        gradient_scale=round(max(1, mean_weight) * scale, 2),
+        row_weight=_round_value(mean_weight * row_weight),
     )
 
 

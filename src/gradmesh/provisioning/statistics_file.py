@@ -9,11 +9,11 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from gradmesh.data.config import DataConfig
-from gradmesh.data.distribution import Distribution
+from gradmesh.data.distribution import Distribution, round_to_bins
 from gradmesh.data.encoding import FeatureEncoding
 from gradmesh.data.keys import encrypt_hashes
 from gradmesh.data.shards import list_files
-from gradmesh.data.statistics import ShardStatistics, compute_statistics
+from gradmesh.data.statistics import LabelWeights, ShardStatistics, compute_statistics
 from gradmesh.errors import InputError, ReadError
 from gradmesh.job import load_job
 from gradmesh.training.output_file import open_output_file
@@ -38,6 +38,7 @@ def write_statistics(job_path: Path, shard_path: Path, output_path: Path) -> Sha
         raise InputError(f"{output_path}: the output is JSON; give it the suffix .json")
     config = load_job(job_path).data
     statistics = _omit_small_distributions(compute_statistics(shard_path, config))
+    statistics = _round_rare_weights(_round_rare_values(statistics))
     if not config.hash_key and any(c.kind == "categorical" for c in statistics.columns.values()):
         _logger.warning(
             "%s: without data.hash_key, any reader of this file can confirm a guessed key",
@@ -89,6 +90,12 @@ def read_statistics(
             f"{path}: computed with the column roles {content.roles}, but the job has "
             f"{config.get_roles()}; run `gradmesh statistics` again with the current job file"
         )
+    if content.statistics.weight_sum and not content.statistics.label_weights:
+        _logger.warning(
+            "%s: this file of an earlier release has no weighted label rate, which the default "
+            "model.l2 and the defence need; run `gradmesh statistics` again",
+            path,
+        )
     return replace(content.statistics, path=str(path))
 
 
@@ -106,6 +113,31 @@ def _omit_small_distributions(statistics: ShardStatistics) -> ShardStatistics:
             ", ".join(omitted),
         )
     return replace(statistics, columns=statistics.columns | omitted)
+
+
+def _round_rare_values(statistics: ShardStatistics) -> ShardStatistics:
+    """The moments of a column that is almost always 0 would give its other values."""
+    rounded = {
+        name: replace(column, distribution=round_to_bins(item))
+        for name, column in statistics.columns.items()
+        if 0 < (item := column.distribution).weight - item.histogram.get(0, 0) < _MIN_VALUE_COUNT
+    }
+    return replace(statistics, columns=statistics.columns | rounded)
+
+
+def _round_rare_weights(statistics: ShardStatistics) -> ShardStatistics:
+    """A weight can be an amount, so the sums of a label with few rows get two digits."""
+    if (weights := statistics.label_weights) is None:
+        return statistics
+    counts = statistics.row_count - statistics.positive_count, statistics.positive_count
+
+    def round_sums(sums: tuple[float, float]) -> tuple[float, float]:
+        pairs = zip(sums, counts, strict=True)
+        first, second = (float(f"{x:.2g}") if n < _MIN_VALUE_COUNT else x for x, n in pairs)
+        return first, second
+
+    weights = LabelWeights(round_sums(weights.sums), round_sums(weights.squared_sums))
+    return replace(statistics, label_weights=weights, weight_sum=sum(weights.sums))
 
 
 def _compute_key_digest(config: DataConfig) -> str:

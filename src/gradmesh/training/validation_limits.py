@@ -30,12 +30,14 @@ class ShardSummary(NamedTuple):
     weight: float
     row_count: int
     positive_rate: float
+    row_weight: float = 1.0
 
 
 def count_sample_rows(shards: Sequence[ShardSummary], fraction: float) -> int:
     """A worker validates on about `fraction` of its rows, or of this many if it has more."""
     weights = [shard.weight for shard in shards]
-    worker_count = math.fsum(weights) ** 2 / math.fsum(weight * weight for weight in weights)
+    squares = (shard.weight * shard.weight * shard.row_weight for shard in shards)
+    worker_count = math.fsum(weights) ** 2 / math.fsum(squares)
     rate = _compute_positive_rate(shards)
     rare_rate = fraction * min(rate, 1 - rate) * worker_count
     row_count = _RARE_LABEL_ROW_COUNT / rare_rate if rare_rate > 0 else 0
@@ -54,7 +56,7 @@ def compute_loss_tolerance(
     variances = [shard.weight * shard.positive_rate * (1 - shard.positive_rate) for shard in shards]
     # The weight of one validation row, averaged by each shard's part of the label variance.
     row_weight = math.fsum(
-        variance * shard.weight / row_count
+        variance * shard.weight * shard.row_weight / row_count
         for shard, variance in zip(shards, variances, strict=True)
         if (row_count := int(fraction * min(shard.row_count, sample_row_count)))
     ) / (math.fsum(variances) or 1.0)

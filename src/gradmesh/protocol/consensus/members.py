@@ -37,6 +37,8 @@ class Member(Struct, frozen=True):
     residual_deviation: float = 0.0
     # How much longer its features and its size make the shard's gradient than the job's.
     gradient_scale: float = 1.0
+    # The typical weight in a minibatch of its rows with the rarer label. Other rows matter little.
+    row_weight: float = 1.0
 
 
 class Amendment(Struct, frozen=True):
@@ -44,8 +46,7 @@ class Amendment(Struct, frozen=True):
 
     A removed worker is told to exit. A revoked worker's connections are refused as well.
     "allow" replaces the member's influence allowance with `allowance`. "waive", "restore", "set"
-    and "finish" change no member. Neither does "update", whose signed record describes the member's
-    shard anew.
+    and "finish" change no member. "update" describes the member's shard anew.
 
     Attributes:
         waived_indexes: The job's next version may lack the rounds that only these workers have.
@@ -127,6 +128,8 @@ class Membership:
                 raise AmendmentConflictError(self.version)
             index = amendment.member.index
             if amendment.action == "add":
+                self.members[index] = amendment.member
+            elif amendment.action == "update" and index in self.members:
                 self.members[index] = amendment.member
             elif amendment.action == "allow":
                 self.allowances[index] = amendment.allowance

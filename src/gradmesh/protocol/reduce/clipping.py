@@ -432,4 +432,6 @@ def _compute_expectation(
 
 
 def _compute_rms(values: list[float], weights: list[float]) -> float:
-    return math.sqrt(statistics.fmean([value * value for value in values] or [1.0], weights))
+    """The bits of a weighted `statistics.fmean` depend on the version of Python."""
+    products = (x * x * weight for x, weight in zip(values or [1.0], weights, strict=True))
+    return math.sqrt(math.fsum(products) / math.fsum(weights))
