@@ -19,8 +19,10 @@ from benchmarks.attacks.data import FRAUD_RATES, LONG_TASK, MODEL_KEYS, SMALL_TA
 from benchmarks.attacks.placement import PLACEMENTS
 from benchmarks.attacks.suite import GROUPS, list_cases
 from benchmarks.attacks.trials import WEIGHT_TEST, Trial, run_trials
+from benchmarks.attacks.unusual_shards import UNUSUAL_TASKS
 
-DATA_NAMES = (LONG_TASK, *SMALL_TASKS, WEIGHT_TEST, *FRAUD_RATES)
+DATA_NAMES = (LONG_TASK, *SMALL_TASKS, WEIGHT_TEST, *FRAUD_RATES, *UNUSUAL_TASKS)
+DEFAULT_PLACEMENTS = {"hotspots": "hotspots"} | dict.fromkeys(UNUSUAL_TASKS, "last")
 
 
 def parse_arguments():
@@ -46,7 +48,7 @@ def iterate_rows(arguments):
     cases = list_cases(arguments.attacks, *arguments.roles)
     cases = cases or [case for name in arguments.groups for case in GROUPS[name]]
     for count, data in itertools.product(arguments.workers, arguments.data):
-        placements = arguments.placements or ["hotspots" if data == "hotspots" else "random"]
+        placements = arguments.placements or [DEFAULT_PLACEMENTS.get(data, "random")]
         models = ["mean"] if data == WEIGHT_TEST else arguments.models
         for placement, case, model in itertools.product(placements, cases, models):
             fields = {"worker_count": count, "data": data, "placement": placement, "model": model}
@@ -70,7 +72,7 @@ def format_row(trials, results):
     name = trial.attack or ("wrong labels" if trial.has_wrong_labels else "no attack")
     time_ratio = f"{max(list_ratios('seconds', 1)):.2f}" if trial.role else ""
     return (
-        f"{trial.worker_count:3} {trial.data:8} {trial.placement:8} {trial.model:8} "
+        f"{trial.worker_count:3} {trial.data:12} {trial.placement:8} {trial.model:8} "
         f"{max(list_ratios('loss')) - 1:+7.1%} "
         f"{max(map(statistics.fmean, increases)):+7.1%} {max(map(max, increases)):+7.1%} "
         f"{max((ratio - 1 for ratio in list_ratios('predicted_rate')), key=abs):+6.1%} "
@@ -84,7 +86,9 @@ def format_row(trials, results):
 def run_benchmark():
     rows = list(iterate_rows(arguments := parse_arguments()))
     results = run_trials(arguments.directory, itertools.chain(*rows), arguments.processes)
-    print("  n data     attacker model       loss  honest   worst   rate  time weight named attack")
+    print(
+        "  n data         attacker model       loss  honest   worst   rate  time weight named attack"
+    )
     for trials in rows:
         print(format_row(trials, results).rstrip())
     return int(any(results[trial].error for trials in rows for trial in trials))

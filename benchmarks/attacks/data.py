@@ -10,13 +10,18 @@ from pathlib import Path
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
+from msgspec.structs import replace
 
 from benchmarks.accuracy import long_task_data
+from benchmarks.attacks.unusual_shards import UNUSUAL_TASKS, write_unusual_task
 from gradmesh.data.batch import Batch
 from gradmesh.data.reader import read_all
+from gradmesh.data.statistics import compute_statistics
 from gradmesh.data.transactions import TransactionModel
+from gradmesh.protocol import Member
 from gradmesh.provisioning.manifest import Manifest
 from gradmesh.provisioning.preflight import check_job
+from gradmesh.provisioning.profiles import describe_added_member
 
 LONG_TASK = "long"
 LONG_TASK_ROUNDS = 256
@@ -43,13 +48,18 @@ FIELD_NAMES = ("numeric", "categorical", "labels")
 
 @dataclass(frozen=True)
 class Task:
-    """`targets` are the holdout's true probabilities if they are known, and else its labels."""
+    """`targets` are the holdout's true probabilities if they are known, and else its labels.
+
+    Attributes:
+        later_shards: If there are any, they replace `shards` during the job.
+    """
 
     job_path: Path
     manifest: Manifest
     shards: list[Batch]
     holdout: Batch
     targets: np.ndarray
+    later_shards: list[Batch]
 
 
 class RowSampler:
@@ -69,12 +79,25 @@ class RowSampler:
         indexes = self._get_order(epoch)[indexes] if epoch else indexes
         fields = (getattr(self._rows, name).take(indexes, axis=0) for name in FIELD_NAMES)
         fraction = self._withheld_fraction
-        return Batch(*fields, indexes % round(1 / fraction) == 0 if fraction else None)
+        weights = None if self._rows.weights is None else self._rows.weights[indexes]
+        is_withheld = indexes % round(1 / fraction) == 0 if fraction else None
+        return Batch(*fields, is_withheld, weights=weights)
 
 
-def list_site_sizes(name, worker_count):
+class SwitchingSampler:
+    """Reads from `later` from the minibatch `switch_index` on."""
+
+    def __init__(self, first, later, switch_index):
+        self._samplers, self._switch_index = (first, later), switch_index
+        self.row_count = first.row_count
+
+    def read_batch(self, step_index):
+        return self._samplers[step_index >= self._switch_index].read_batch(step_index)
+
+
+def list_site_sizes(name, worker_count, shard_count=None):
     count = long_task_data.SITE_COUNT if name == LONG_TASK else {20: 2, 100: 4}.get(worker_count, 6)
-    return [len(range(site, worker_count, count)) for site in range(count)]
+    return [len(range(site, shard_count or worker_count, count)) for site in range(count)]
 
 
 def count_rounds(name, worker_count):
@@ -179,11 +202,12 @@ def write_small_task(directory, name, worker_count, seed):
     )
 
 
-def format_job(name, worker_count, model, seed, has_early_stopping):
-    sizes = enumerate(list_site_sizes(name, worker_count))
+def format_job(name, worker_count, shard_count, model, seed, has_early_stopping):
+    sizes = enumerate(list_site_sizes(name, worker_count, shard_count))
     return (
         "".join(f'[[sites]]\nname = "site-{site}"\nworkers = {size}\n' for site, size in sizes)
         + '[data]\nshards = "shards/*"\nholdout = "holdout.parquet"\n'
+        + 'weight_column = "weight"\n' * (name in UNUSUAL_TASKS)
         + f"[model]\n{MODEL_KEYS[model]}\n"
         + "hidden_sizes = [64, 32]\n" * (name == LONG_TASK and model == "mlp")
         + f"[training]\nrounds = {count_rounds(name, worker_count)}\nseed = {seed}\n"
@@ -193,16 +217,40 @@ def format_job(name, worker_count, model, seed, has_early_stopping):
     )
 
 
-def map_shards(directory, plan):
-    """Return each shard's rows, as views of one file for each field."""
-    encoding, stops = plan.manifest.encoding, np.cumsum(plan.manifest.row_counts)
-    paths = [directory / f"{encoding.compute_fingerprint()}-{name}.npy" for name in FIELD_NAMES]
+def map_shards(directory, encoding, *names):
+    """Return the rows of each shard in the subdirectories `names`, as views of a few files."""
+    shard_paths = [path for name in names for path in sorted(directory.glob(f"{name}/*"))]
+    if not shard_paths:
+        return []
+    stops = np.cumsum([pq.read_metadata(path).num_rows for path in shard_paths])
+    prefix = f"{names[0]}-{encoding.compute_fingerprint()}"
+    paths = [directory / f"{prefix}-{name}.npy" for name in FIELD_NAMES]
     if not paths[-1].exists():
-        shards = [read_all(Path(shard.path), encoding) for shard in plan.shards]
+        shards = [read_all(path, encoding) for path in shard_paths]
         for path, name in zip(paths, FIELD_NAMES, strict=True):
             np.save(path, np.concatenate([getattr(shard, name) for shard in shards]))
     fields = (np.split(np.asarray(np.load(path, mmap_mode="r")), stops[:-1]) for path in paths)
-    return [Batch(*arrays) for arrays in zip(*fields, strict=True)]
+    rows = zip(*fields, shard_paths, strict=True)
+    return [Batch(*arrays, weights=read_weights(path)) for *arrays, path in rows]
+
+
+def read_weights(path):
+    if "weight" not in pq.read_schema(path).names:
+        return None
+    weights = pq.read_table(path, columns=["weight"])["weight"].to_numpy()
+    return (weights / weights.mean()).astype(np.float32)
+
+
+def create_manifest(job_path):
+    """The shards in `added` are described as by `members add`, and train from the first round."""
+    manifest = check_job(job_path).manifest
+    members, row_counts = list(manifest.members), list(manifest.row_counts)
+    for path in sorted(job_path.parent.glob("added/*")):
+        shard = compute_statistics(path, manifest.job.data)
+        member = Member(len(members), manifest.sites[len(members) % len(manifest.sites)].name)
+        members.append(describe_added_member(manifest, member, shard))
+        row_counts.append(shard.row_count)
+    return replace(manifest, members=tuple(members), row_counts=tuple(row_counts))
 
 
 @lru_cache(2)
@@ -218,15 +266,20 @@ def load_task(root, commit, name, worker_count, model, seed, has_early_stopping=
             shutil.rmtree(directory, ignore_errors=True)
             if name == LONG_TASK:
                 write_long_task(directory, worker_count, seed)
+            elif name in UNUSUAL_TASKS:
+                write_unusual_task(directory, name, worker_count, DATA_SEED_OFFSET + seed)
             elif name in SMALL_TASKS:
                 write_small_task(directory, name, worker_count, seed)
             else:
                 write_transactions(directory, name, worker_count, seed)
         if not plan_path.exists():
-            job_path.write_text(format_job(name, worker_count, model, seed, has_early_stopping))
-            plan_path.write_bytes(pickle.dumps(check_job(job_path)))
-        plan = pickle.loads(plan_path.read_bytes())
-        shards = map_shards(directory, plan)
-    holdout = read_all(directory / "holdout.parquet", plan.manifest.encoding)
-    targets = np.load(directory / "probabilities.npy") if name == LONG_TASK else holdout.labels
-    return Task(job_path, plan.manifest, shards, holdout, targets.astype(np.float32))
+            counts = worker_count, len(list(directory.glob("shards/*")))
+            job_path.write_text(format_job(name, *counts, model, seed, has_early_stopping))
+            plan_path.write_bytes(pickle.dumps(create_manifest(job_path)))
+        manifest = pickle.loads(plan_path.read_bytes())
+        shards = map_shards(directory, manifest.encoding, "shards", "added")
+        later_shards = map_shards(directory, manifest.encoding, "later")
+    holdout = read_all(directory / "holdout.parquet", manifest.encoding)
+    path = directory / "probabilities.npy"
+    targets = np.load(path) if path.exists() else holdout.labels
+    return Task(job_path, manifest, shards, holdout, targets.astype(np.float32), later_shards)

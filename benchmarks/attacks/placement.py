@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from gradmesh.protocol import Roster, TreePlan
 from gradmesh.simulation.faults import Fault
 
-PLACEMENTS = ("random", "one_site", "hotspots", "dialable")
+PLACEMENTS = ("random", "one_site", "hotspots", "dialable", "last")
 ATTACK_START = 0.1
 MAX_SEED_COUNT = 1000
 
@@ -18,6 +18,8 @@ def place_attackers(members, placement, seed, shards=()):
     order = generator.permutation(len(members)).tolist()
     if placement == "hotspots":
         order.sort(key=lambda index: -shards[index].labels.mean())
+    elif placement == "last":
+        order.sort(reverse=True)
     elif placement == "one_site":
         order = [index for index in order if members[index].site == members[order[0]].site]
     elif placement == "dialable":

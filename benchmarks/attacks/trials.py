@@ -16,6 +16,7 @@ from benchmarks.attacks.data import (
     LONG_TASK_ROUNDS,
     LOOP_MODEL,
     RowSampler,
+    SwitchingSampler,
     list_site_sizes,
     load_task,
 )
@@ -35,6 +36,7 @@ from gradmesh.worker.job_worker import create_checked_trainer, create_worker_lea
 
 WEIGHT_TEST = "weights"
 CURVE_INTERVAL_ROUNDS = 8
+SWITCH_FRACTION = 0.25
 # Late workers may always cost three start timeouts. With the default, that minimum would hide the
 # bound of a long job, because these jobs last only about 15 s.
 START_TIMEOUT_SECONDS = 2
@@ -134,6 +136,10 @@ def create_fraud_job(trial, task):
             rows = Batch(rows.numeric, rows.categorical, np.zeros_like(rows.labels))
         training, seed = manifest.job.training, (trial.seed, index or 0)
         sampler = RowSampler(rows, training.batch_size, seed, training.validation_fraction)
+        if task.later_shards and index is not None:
+            later = RowSampler(task.later_shards[index], training.batch_size, seed)
+            step_count = training.rounds * training.local_steps
+            sampler = SwitchingSampler(sampler, later, int(SWITCH_FRACTION * step_count))
         source = FlippedLabels(sampler) if is_flipped else sampler
         return create_worker_learner(manifest, trainer, source, sampler.row_count)
 
@@ -174,10 +180,12 @@ def run_trial(directory, commit, trial):
     built_in.MIN_SPARSE_ROW_COUNT = 1 if trial.is_fast else MIN_SPARSE_ROW_COUNT
     if trial.data == WEIGHT_TEST:
         scenario, attackers, evaluate_model = create_weight_scenario(trial)
+        positive_rate = 0.5
     else:
         key = trial.data, trial.worker_count, trial.model, trial.seed, trial.has_early_stopping
         task = load_task(directory / "data", commit + "-fast" * trial.is_fast, *key)
         scenario, attackers, evaluate_model = create_fraud_job(trial, task)
+        positive_rate = task.targets.mean(dtype=float)
     settings = replace(
         scenario.settings,
         influence=InfluenceConfig(enabled=trial.is_defended),
@@ -214,7 +222,7 @@ def run_trial(directory, commit, trial):
         trial=trial,
         loss=float(np.mean(losses)),
         worker_losses={index: losses[index] for index in honest},
-        constant_loss=compute_entropy(scenario.settings.positive_rate or 0.5),
+        constant_loss=compute_entropy(positive_rate),
         predicted_rate=predicted_rate,
         seconds=simulator.queue.now,
         named_count=len(set(honest) & {*audit.missing_workers, *audit.underweighted_workers}),
