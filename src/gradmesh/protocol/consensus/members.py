@@ -127,9 +127,8 @@ class Membership:
             if amendment.previous_digest not in (b"", self.compute_latest_digest()):
                 raise AmendmentConflictError(self.version)
             index = amendment.member.index
-            if amendment.action == "add":
-                self.members[index] = amendment.member
-            elif amendment.action == "update" and index in self.members:
+            is_update = amendment.action == "update" and index in self.members
+            if amendment.action == "add" or is_update:
                 self.members[index] = amendment.member
             elif amendment.action == "allow":
                 self.allowances[index] = amendment.allowance
