@@ -72,7 +72,7 @@ def format_row(trials, results):
     name = trial.attack or ("wrong labels" if trial.has_wrong_labels else "no attack")
     time_ratio = f"{max(list_ratios('seconds', 1)):.2f}" if trial.role else ""
     return (
-        f"{trial.worker_count:3} {trial.data:12} {trial.placement:8} {trial.model:8} "
+        f"{trial.worker_count:3} {trial.data:11} {trial.placement:8} {trial.model:8} "
         f"{max(list_ratios('loss')) - 1:+7.1%} "
         f"{max(map(statistics.fmean, increases)):+7.1%} {max(map(max, increases)):+7.1%} "
         f"{max((ratio - 1 for ratio in list_ratios('predicted_rate')), key=abs):+6.1%} "
@@ -87,7 +87,7 @@ def run_benchmark():
     rows = list(iterate_rows(arguments := parse_arguments()))
     results = run_trials(arguments.directory, itertools.chain(*rows), arguments.processes)
     print(
-        "  n data         attacker model       loss  honest   worst   rate  time weight named attack"
+        "  n data        attacker model       loss  honest   worst   rate  time weight named attack"
     )
     for trials in rows:
         print(format_row(trials, results).rstrip())

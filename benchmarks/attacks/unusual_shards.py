@@ -42,7 +42,7 @@ UNUSUAL_TASKS = {
     "extreme": TaskSpec(ShardSpec(0.002), ShardSpec(0.1)),
     "small": TaskSpec(last=ShardSpec(row_count=200)),
     "sampled": TaskSpec(ShardSpec(0.01, 100_000, 50), ShardSpec(0.1, 100_000, 50)),
-    "sampled_site": TaskSpec(last=ShardSpec(negative_weight=50)),
+    "one_sampled": TaskSpec(last=ShardSpec(negative_weight=50)),
     "amounts": TaskSpec(ShardSpec(row_count=100_000, weight_sigma=2.5)),
     "added": TaskSpec(ShardSpec(0.02), first=ShardSpec(0.001)),
     "rising": TaskSpec(ShardSpec(0.002), ShardSpec(0.02), rate_factor=10),
