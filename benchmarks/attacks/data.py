@@ -248,7 +248,7 @@ def create_manifest(job_path):
     for path in sorted(job_path.parent.glob("added/*")):
         shard = compute_statistics(path, manifest.job.data)
         member = Member(len(members), manifest.sites[len(members) % len(manifest.sites)].name)
-        members.append(describe_added_member(manifest, member, shard))
+        members.append(describe_added_member(manifest, member, shard, 1.0))
         row_counts.append(shard.row_count)
     return replace(manifest, members=tuple(members), row_counts=tuple(row_counts))
 

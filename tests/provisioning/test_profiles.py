@@ -37,7 +37,7 @@ def test_the_manifest_describes_each_unusual_shard(job_path):
     assert members[HOTSPOT].label_deviation == pytest.approx(0.28, abs=0.03)
     assert members[SHIFTED].residual_deviation < 4 * members[SHIFTED].label_deviation < 0
     assert min(members[i].gradient_scale for i in (TINY, PRIVATE)) > 2 * members[-1].gradient_scale
-    added = describe_added_member(plan.manifest, members[-1], plan.shards[PRIVATE])
+    added = describe_added_member(plan.manifest, members[-1], plan.shards[PRIVATE], 1.0)
     assert added.gradient_scale == members[PRIVATE].gradient_scale
 
 

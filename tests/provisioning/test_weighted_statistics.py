@@ -7,6 +7,9 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
+import gradmesh
+from gradmesh.client.members import update_member
+from gradmesh.provisioning.kit import load_kit
 from gradmesh.provisioning.preflight import check_job
 from gradmesh.provisioning.statistics_file import write_statistics
 
@@ -45,9 +48,26 @@ def test_sampled_negatives_give_the_defaults_of_the_whole_data(
         assert member.label_deviation == pytest.approx(reference.label_deviation, rel=0.02)
 
 
-def test_a_sample_that_keeps_all_positives_needs_no_more_minibatches_in_a_round(tmp_path):
-    training = check_job(write_job(tmp_path, [0.001], [0], row_count=10**6)).manifest.job.training
-    assert training.local_steps == training.min_local_steps
+def test_a_sample_that_keeps_all_positives_needs_no_more_validation_rows(tmp_path):
+    manifests = [
+        check_job(write_job(tmp_path / name, [0.001], indexes, row_count=600_000)).manifest
+        for name, indexes in (("whole", ()), ("sampled", (0,)))
+    ]
+    assert [manifest.job.training.validation_fraction for manifest in manifests] == [0.05] * 2
+    whole, sampled = (item.create_protocol_settings().validation_tolerance for item in manifests)
+    assert sampled == pytest.approx(whole, rel=0.1)
+
+
+def test_an_updated_member_has_the_statistics_of_its_new_shard(workspace):
+    tmp_path, addresses = workspace.path, json.dumps(workspace.reserve_addresses(2))
+    job_path = write_job(tmp_path / "job", [0.01, 0.01], row_count=10_000)
+    site = f'[[sites]]\nname = "a"\nworkers = 2\naddresses = {addresses}\n'
+    job_path.write_text(job_path.read_text() + site)
+    gradmesh.provision_job(job_path, tmp_path / "kits")
+    write_job(tmp_path / "new", [0.2], [0], row_count=10_000)
+    update_member(tmp_path / "kits", 1, data_path=tmp_path / "new/shards/0.parquet")
+    member = load_kit(tmp_path / "kits" / "worker-0").create_membership().members[1]
+    assert member.label_deviation == pytest.approx(0.19, abs=0.02)
 
 
 def test_a_file_without_weighted_label_sums_still_provisions(tmp_path, caplog):

@@ -80,7 +80,8 @@ def add_member(
         predecessor = find_predecessor(cluster, shard, data_path)
         row_count = scale_row_count(cluster, shard, others, predecessor)
         check_objective_weight(cluster, shard, row_count)
-        member = describe_added_member(cluster.kit.manifest, member, shard)
+        weight = cluster.kit.manifest.compute_objective_weight(row_count)
+        member = describe_added_member(cluster.kit.manifest, member, shard, weight)
         credentials = issue_certificate(authority, member.index)
         member = replace(member, public_key=get_public_key(credentials))
         check_job_is_unfinished(cluster)
@@ -290,6 +291,8 @@ def _sign_update(
             shard.row_count,
             signed_row_count,
         )
+    weight = cluster.membership.objective_weights[member.index]
+    member = describe_added_member(cluster.kit.manifest, member, shard, weight)
     return sign_amendment(cluster.kit, authority, "update", member, shard)
 
 

@@ -100,7 +100,12 @@ class Manifest(Struct, frozen=True, kw_only=True, dict=True):
         """Describe each provisioned shard that has rows."""
         rate, weights = self.encoding.positive_rate, self.compute_objective_weights().values()
         return [
-            ShardSummary(weight, row_count, min(max(rate + member.label_deviation / weight, 0), 1))
+            ShardSummary(
+                weight,
+                row_count,
+                min(max(rate + member.label_deviation / weight, 0), 1),
+                member.row_weight,
+            )
             for member, weight, row_count in zip(
                 self.members, weights, self.row_counts, strict=True
             )

@@ -16,6 +16,7 @@ from gradmesh.data.encoding_inheritance import inherit_encoding
 from gradmesh.data.key_owners import find_owned_buckets
 from gradmesh.data.merged_statistics import (
     compute_common_mean_weight,
+    compute_row_weight,
     detect_row_identity,
     merge_frequencies,
     merge_statistics,
@@ -211,7 +212,8 @@ def _plan_model(
         if job.data.weight_column:
             check_use_of_weights(trainer, encoding)
     layout = trainer.layout
-    training = _resolve_training(manifest, given_keys := document.get("training", {}), layout)
+    given_keys = document.get("training", {})
+    training = _resolve_training(manifest, shards, given_keys, layout)
     model, training = resolve_l2(job.model, training, given_keys, trainer, encoding, len(shards))
     manifest = replace(
         manifest,
@@ -239,9 +241,14 @@ def list_fixed_keys(trainer: Trainer, training: TrainingConfig) -> tuple[str, ..
 
 
 def _resolve_training(
-    manifest: Manifest, given_keys: Collection[str], layout: ParameterLayout
+    manifest: Manifest,
+    shards: list[ShardStatistics],
+    given_keys: Collection[str],
+    layout: ParameterLayout,
 ) -> TrainingConfig:
     job, row_counts, rate = manifest.job, manifest.row_counts, manifest.encoding.positive_rate
+    # With row weights, the defaults need the fraction of rows that effectively has the rarer label.
+    rate = min(min(rate, 1 - rate) / compute_row_weight(shards, rate), 0.5)
     training = resolve_local_steps(job.training, given_keys, rate, row_counts, job.data.weighting)
     # Only a round across sites of separate machines leaves cores idle. A small job is reproducible.
     has_idle_time = len(manifest.sites) > 1 and any(site.addresses for site in job.sites)

@@ -68,13 +68,11 @@ def add_profiles(
 
 
 def describe_added_member(
-    manifest: Manifest, member: Member, shard: ShardStatistics, weight: float | None = None
+    manifest: Manifest, member: Member, shard: ShardStatistics, weight: float
 ) -> Member:
-    """Describe a new or replaced shard. The default objective `weight` follows from its rows."""
-    if not shard.row_count:
+    """Describe a new or replaced shard, which has `weight` in the objective."""
+    if not (shard.row_count and manifest.encoding.positive_rate):
         return member
-    if weight is None:
-        weight = manifest.compute_objective_weight(shard.row_count)
     return _describe_member(manifest, member, shard, _summarize_features(manifest, shard), weight)
 
 
