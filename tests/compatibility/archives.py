@@ -3,6 +3,7 @@
 import json
 import struct
 import tarfile
+import tempfile
 from base64 import b64decode
 from pathlib import Path
 
@@ -10,6 +11,7 @@ import msgspec
 import numpy as np
 from xxhash import xxh3_64_intdigest
 
+from gradmesh.client.export import export_model
 from gradmesh.client.states import read_durable_state, read_progress, read_state_directory
 from gradmesh.migration.commit_files import CommitFiles
 from gradmesh.migration.context import JobContext
@@ -20,11 +22,10 @@ from gradmesh.storage.disk import DirectoryReader
 RELEASES_DIRECTORY = Path(__file__).with_name("releases")
 RELEASES = sorted(path.name.removesuffix(".tar.xz") for path in RELEASES_DIRECTORY.iterdir())
 GOSSIP_RELEASES = ["0.1.0", "0.2.0", "0.3.0"]
-TREE_RELEASES = [release for release in RELEASES if release not in GOSSIP_RELEASES]
+TREE_RELEASES = ["0.4.0", "0.5.0"]
 
 
-def extract_job(name, release="0.3.0"):
-    """Return the recorded progress of each state directory, after comparing its content."""
+def extract_files(name, release):
     with tarfile.open(RELEASES_DIRECTORY / f"{release}.tar.xz") as archive:
         prefix = f"{name}/"
         members = (
@@ -33,6 +34,11 @@ def extract_job(name, release="0.3.0"):
             if member.name.startswith(prefix)
         )
         archive.extractall(members=members, filter="data")
+
+
+def extract_job(name, release="0.3.0"):
+    """Return the recorded progress of each state directory, after comparing its content."""
+    extract_files(name, release)
     for path in Path().glob("*/run.json"):
         path.write_text(
             json.dumps(json.loads(path.read_text()) | {"job_directory": str(Path.cwd())})
@@ -45,7 +51,8 @@ def compare_states():
     assert states
     for path, expected in states.items():
         assert_state(Path(path), expected)
-    return {Path(path): state["progress"] for path, state in states.items()}
+    counts = {path: count_totals(read_durable_state(Path(path))) for path in states}
+    return {Path(p): state["progress"] | {"total_count": counts[p]} for p, state in states.items()}
 
 
 def read_start(path):
@@ -59,11 +66,17 @@ def create_context(path):
     return JobContext(manifest, manifest.create_protocol_settings(), membership)
 
 
+def export_vector(path):
+    with tempfile.TemporaryDirectory() as directory:
+        return export_model(path, Path(directory, "model.safetensors")).model
+
+
 def assert_state(path, expected):
     (state, checkpoint), progress = read_start(path), read_progress(path)
     assert state.hard_state.owner.job_id == expected["job_id"]
     assert list(state.hard_state.amendments) == list(map(b64decode, expected["signed_amendments"]))
-    models = checkpoint.learner_state.parameters.tolist(), expected["model"]
+    model = checkpoint.learner_state.parameters if checkpoint else export_vector(path)
+    models = model.tolist(), expected["model"]
     np.testing.assert_array_equal(*(np.trim_zeros(model, "b") for model in models))
     # The old release showed only the round of the stored model, and not the synced one.
     assert progress.round >= expected["progress"]["round"]
@@ -71,12 +84,16 @@ def assert_state(path, expected):
         assert getattr(progress, key) == expected["progress"][key]
 
 
+def count_totals(state):
+    return state.head.ledger.workers["total_count"][state.hard_state.owner.index]
+
+
 def assert_resumed(progresses):
     """A job that had started anew would have a total in each of its rounds."""
     digests = set()
     for path, before in progresses.items():
         state, after = read_durable_state(path), read_progress(path)
-        total_count = state.head.ledger.workers["total_count"][state.hard_state.owner.index]
+        total_count = count_totals(state) - before["total_count"]
         assert after.is_finished and after.round >= before["round"]
         assert 0 < total_count <= after.round - before["round"] + 2
         assert after.step_index >= before["step_index"] + total_count - 2

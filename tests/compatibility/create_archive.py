@@ -2,8 +2,8 @@
 
 Run it once for each release: python -m tests.compatibility.create_archive releases/VERSION.tar.xz
 
-The archive has the private keys of its own loopback jobs, which protect nothing. Those of 0.3.0
-and 0.5.0 have further jobs, and the scripts that wrote them.
+The archive has the private keys of its own loopback jobs, which protect nothing. Those of 0.3.0,
+0.5.0 and 0.6.0 have further jobs, and the scripts that wrote them.
 """
 
 import json

@@ -74,7 +74,7 @@ def test_a_repair_is_as_long_as_the_debt_needs(start, stop, max_extension_rounds
             protocol.EntryId(0, 1),
             protocol.resume_ledger(settings, membership, 1, **options),
         )
-        job_state = protocol.JobState(entry, None, ledger, protocol.ClipState())
+        job_state = protocol.create_resumed_state(entry, ledger)
         learner_state = protocol.LearnerState(np.zeros(6, np.float32))
         checkpoint = protocol.Checkpoint(entry, protocol.encode_job_state(job_state), learner_state)
         hard_state = replace(state.hard_state, base=protocol.write_checkpoint(store, checkpoint))

@@ -40,7 +40,7 @@ def run_upgraded_job(rounds, position, absent_steps):
             debts=dict(enumerate(estimate_debts(tally, position, settings))),
         )
         entry = protocol.EntryId(0, 1)
-        job_state = protocol.JobState(entry, None, ledger, protocol.ClipState())
+        job_state = protocol.create_resumed_state(entry, ledger)
         learner_state = protocol.LearnerState(model.copy())
         checkpoint = protocol.Checkpoint(entry, protocol.encode_job_state(job_state), learner_state)
         hard_state = replace(state.hard_state, base=protocol.write_checkpoint(store, checkpoint))

@@ -35,7 +35,7 @@ def test_a_model_and_an_export_of_its_log_score_as_they_did(workspace, release):
     metadata = workspace.read_metadata("new.safetensors")
     assert int(metadata["round"]) == progress["round" if release in GOSSIP_RELEASES else "position"]
     assert metadata["applied_weights"] == '{"0":1.0}'
-    assert metadata.get("has_unverified_weights") == (None if release == "0.5.0" else "true")
+    assert metadata.get("has_unverified_weights") == (None if release >= "0.5.0" else "true")
     merged = gradmesh.merge_histogram_files(["histogram.json"])
     assert merged.log_loss == pytest.approx(expected["log_loss"])
 

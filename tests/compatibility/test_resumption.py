@@ -93,7 +93,7 @@ def test_a_deployed_worker_resumes_from_its_kit(workspace, release):
     assert after.log_loss == pytest.approx(before["log_loss"], rel=0.3)
     assert read_files("state") == logs
     warnings = " ".join(read_event_messages(Path("state"), "upgrade"))
-    assert ("no optimizer state" in warnings) == (release != "0.5.0")
+    assert ("no optimizer state" in warnings) == (release < "0.5.0")
 
 
 def test_long_rounds_are_split_and_the_old_job_file_still_resumes_them(workspace):

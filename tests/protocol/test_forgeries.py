@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from gradmesh.protocol import CheckpointId, Entry, Header, Packet, Push, SignedHeader, Vote
 from gradmesh.protocol.consensus.certificates import sign_header
 from gradmesh.protocol.reduce.blocks import encode_vector
+from gradmesh.protocol.wire.entries import RULES_VERSION, PlanSummary
 from gradmesh.protocol.wire.messages import (
     CheckpointOffer,
     Entries,
@@ -48,6 +49,8 @@ class Forger:
         return sign_statement(KeyedHashSigner(self.index), index, statement)
 
     def create_header(self, signer, named_signer, **fields):
+        plan = self.worker.node.state.plan.create_summary(self.head.index)
+        fields = {"plan": plan, "rules_version": RULES_VERSION} | fields
         signed = SignedHeader(msgpack.encode(Header(self.term, self.head, **fields)), {})
         return replace(
             signed, signatures={named_signer: sign_header(KeyedHashSigner(signer), signed)}
@@ -117,6 +120,22 @@ def test_a_notice_counts_only_with_its_signature():
     forger, notice = Forger(), Notice("lost_commits", 5)
     forger.send_message(Notices(tuple(forger.sign_for(index, notice) for index in range(6))))
     assert [finding.worker for finding in forger.worker.get_status().findings] == [forger.index]
+
+
+@pytest.mark.parametrize(
+    ("error", "fields"),
+    [
+        ("has the signed PlanSummary", {"plan": PlanSummary(round=5, position=1)}),
+        ("has the rules version", {"rules_version": RULES_VERSION - 1}),
+        ("has the rules version", {"rules_version": RULES_VERSION + 1}),
+    ],
+)
+def test_a_signed_entry_of_other_rules_is_refused_and_changes_nothing(error, fields):
+    forger = Forger()
+    entry = Entry(forger.create_header(forger.leader, forger.leader, **fields))
+    with pytest.raises(ValueError, match=error):
+        forger.send_message(Entries((entry,)))
+    assert forger.get_state() == (forger.term, forger.head)
 
 
 def test_properly_signed_evidence_is_accepted():

@@ -5,7 +5,6 @@ import pytest
 from msgspec.structs import replace
 
 from gradmesh import protocol
-from gradmesh.protocol.reduce.clip_state import ClipState
 from gradmesh.simulation.faults import DiskLoss
 from gradmesh.simulation.scenario import Timing
 from gradmesh.simulation.weight_test import create_topology
@@ -48,7 +47,7 @@ def write_start(store, settings, membership, entry_index, model):
         is_finished=entry_index == FINISHED,
     )
     entry = entry._replace(digest=protocol.compute_digest(model.tobytes()))
-    job_state = protocol.encode_job_state(protocol.JobState(entry, None, ledger, ClipState()))
+    job_state = protocol.encode_job_state(protocol.create_resumed_state(entry, ledger))
     checkpoint = protocol.Checkpoint(entry, job_state, protocol.LearnerState(model))
     return protocol.write_checkpoint(store, checkpoint)
 

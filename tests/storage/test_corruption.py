@@ -61,10 +61,10 @@ def test_missing_segment_is_detected():
 
 def test_newer_format_version_is_refused_without_modification(monkeypatch):
     with monkeypatch.context() as patch:
-        patch.setattr(segments, "FORMAT_VERSION", 3)
+        patch.setattr(segments, "FORMAT_VERSION", 4)
         disk = create_disk()
     sync_count = disk.sync_count
-    with pytest.raises(UnsupportedLogVersionError, match=r"version 3, .* version 2") as raised:
+    with pytest.raises(UnsupportedLogVersionError, match=r"version 4, .* version 3") as raised:
         DiskStore(disk)
     assert not isinstance(raised.value, CorruptLogError)
     assert disk.sync_count == sync_count

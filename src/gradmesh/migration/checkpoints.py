@@ -24,14 +24,13 @@ from gradmesh.protocol import (
     TERMS_PER_VERSION,
     Checkpoint,
     CheckpointId,
-    ClipState,
     EntryId,
-    JobState,
     LearnerState,
-    Ledger,
     Owner,
     Store,
+    Version4Ledger,
     compute_digest,
+    create_resumed_state,
     encode_job_state,
     write_checkpoint,
 )
@@ -93,14 +92,16 @@ class _CheckpointWriter:
         self.entry = EntryId(0, compute_rank(version), compute_digest(content))
 
     def create_learner_state(
-        self, model: Buffer, ledger: Ledger, stored: OptimizerState
+        self, model: Buffer, ledger: Version4Ledger, stored: OptimizerState
     ) -> LearnerState:
         """An external job's stored model has a block of flags after its parameters."""
         parameters = np.frombuffer(model, self._owner.dtype, self._owner.parameter_count)
         job = self._context.manifest.job
-        return convert_learner_state(parameters, ledger.plan.position, stored, job)
+        return convert_learner_state(parameters, ledger.model.position, stored, job)
 
-    def write_certified_checkpoint(self, ledger: Ledger, state: LearnerState) -> Ledger:
+    def write_certified_checkpoint(
+        self, ledger: Version4Ledger, state: LearnerState
+    ) -> Version4Ledger:
         """Return `ledger` with its only checkpoint certified."""
         [snapshot] = ledger.snapshots
         entry = self.entry._replace(index=snapshot.index)
@@ -108,7 +109,7 @@ class _CheckpointWriter:
         snapshot = replace(snapshot, certified=write_checkpoint(self._store, checkpoint))
         return replace(ledger, snapshots=(snapshot,))
 
-    def write_earlier_models(self, version: SignedVersion) -> tuple[Ledger, OptimizerState]:
+    def write_earlier_models(self, version: SignedVersion) -> tuple[Version4Ledger, OptimizerState]:
         """Write the best model and the savepoint. Return the current ledger, which lists them."""
         header, context, progress = version.header, self._context, version.header.progress
         current_state, saved_state = split_root_state(version.root_state, header.optimizer_summary)
@@ -145,5 +146,5 @@ class _CheckpointWriter:
         ), current_state
 
 
-def _encode_ledger(entry: EntryId, ledger: Ledger) -> bytes:
-    return encode_job_state(JobState(entry, None, ledger, ClipState()))
+def _encode_ledger(entry: EntryId, ledger: Version4Ledger) -> bytes:
+    return encode_job_state(create_resumed_state(entry, ledger))

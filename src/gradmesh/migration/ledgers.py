@@ -7,7 +7,7 @@ from gradmesh.migration import tallies
 from gradmesh.migration.context import JobContext
 from gradmesh.migration.tallies import Tally
 from gradmesh.migration.versions import GossipVersion, SignedVersion, Snapshot
-from gradmesh.protocol import Ledger, ProtocolSettings, resume_ledger, sum_remaining_factors
+from gradmesh.protocol import ProtocolSettings, Version4Ledger, resume_ledger, sum_remaining_factors
 
 # Gossip recorded no weights. The model forgets wrong ones within this much of the schedule.
 _MIN_REMAINING_FRACTION = 1 / 3
@@ -16,7 +16,9 @@ _MIN_REMAINING_ROUNDS = 300
 _MAX_WEIGHT_DECAY = 25
 
 
-def convert_gossip_progress(version: GossipVersion, index: int, context: JobContext) -> Ledger:
+def convert_gossip_progress(
+    version: GossipVersion, index: int, context: JobContext
+) -> Version4Ledger:
     """Every worker continues at the cursor of `version`, which has no other."""
     rounds = context.settings.rounds
     membership = context.membership.copy_version(version.membership_version)
@@ -53,7 +55,7 @@ def convert_tally(
     position: int,
     round_number: int,
     context: JobContext,
-) -> Ledger:
+) -> Version4Ledger:
     """Return the ledger of `snapshot`, one of the models of `version`."""
     membership, header = context.membership.copy_version(version.membership_version), version.header
     tally = tallies.decode_tally(snapshot.tally, snapshot.tally_rates)

@@ -20,10 +20,11 @@ from gradmesh.protocol.node import Node
 from gradmesh.protocol.overlay.trees import TreePlan
 from gradmesh.protocol.progress.job_state import (
     JobState,
+    create_resumed_state,
     decode_job_state,
     encode_job_state,
 )
-from gradmesh.protocol.progress.ledger import Ledger, resume_ledger
+from gradmesh.protocol.progress.ledger import Ledger
 from gradmesh.protocol.progress.replica import replay_log
 from gradmesh.protocol.progress.schedule import sum_remaining_factors
 from gradmesh.protocol.progress.steering import ROUNDS_KEY, compute_average_span, is_job_over
@@ -32,6 +33,8 @@ from gradmesh.protocol.progress.stored_state import (
     create_stored_state,
     read_stored_state,
 )
+from gradmesh.protocol.progress.version4.ledger import Ledger as Version4Ledger
+from gradmesh.protocol.progress.version4.ledger import resume_ledger
 from gradmesh.protocol.progress.weights import (
     WeightSummary,
     list_member_statuses,
@@ -208,6 +211,7 @@ __all__ = [
     "VectorLayout",
     "Verdict",
     "Verifier",
+    "Version4Ledger",
     "Vote",
     "WaitReason",
     "WeightSummary",
@@ -218,6 +222,7 @@ __all__ = [
     "compute_max_packet_bytes",
     "count_attackers",
     "create_mask",
+    "create_resumed_state",
     "create_status",
     "create_stored_state",
     "create_vector_layout",

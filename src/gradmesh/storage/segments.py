@@ -22,7 +22,8 @@ from gradmesh.chunks import MIN_CHUNK_BYTES
 from gradmesh.errors import GradmeshError, InputError
 from gradmesh.storage.disk import ReadableDisk
 
-FORMAT_VERSION = 2
+# Version 3 has the layout of version 2, whose readers would replay its entries with other rules.
+MIN_FORMAT_VERSION, FORMAT_VERSION = 2, 3
 
 # Every format version must keep the header size and the offsets of the magic, the version and the
 # checksum, so that an older release can distinguish a newer log from a corrupt one.
@@ -131,9 +132,9 @@ def _read_header(disk: ReadableDisk, number: int) -> Segment:
     if not data.startswith(_MAGIC) or data != _add_checksum(data[: _HEADER_FIELDS.size]):
         raise CorruptLogError(f"The header of {name} fails its checksum.")
     _, version, stored_number, seed, synced_offset = _HEADER_FIELDS.unpack_from(data)
-    if version != FORMAT_VERSION:
+    if not MIN_FORMAT_VERSION <= version <= FORMAT_VERSION:
         raise UnsupportedLogVersionError(
-            f"{name} has log format version {version}, and this release reads version "
+            f"{name} has log format version {version}, and this release reads up to version "
             f"{FORMAT_VERSION}. Install the gradmesh release that wrote it, or a newer one."
         )
     if stored_number != number:

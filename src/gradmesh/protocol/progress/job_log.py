@@ -111,13 +111,13 @@ class JobLog:
 
     def _write_entry(self, entry: Entry, round_input: RoundInput | None) -> None:
         parent = entry.header.parent
+        state, item, events = advance_job_state(
+            self.states[parent.index], entry, self._settings, self._membership, self.owner
+        )
         if parent != self.log.head:
             self.loss_count += 1
             self.states = {i: state for i, state in self.states.items() if i <= parent.index}
             self.committer.update_state(min_round=self._pending_round)
-        state, item, events = advance_job_state(
-            self.states[parent.index], entry, self._settings, self._membership, self.owner
-        )
         self.states[entry.id.index] = state
         self.log.append_item(item)
         self.committer.write_entry(item, round_input)

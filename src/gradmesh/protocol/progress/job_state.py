@@ -17,6 +17,9 @@ from gradmesh.protocol.progress.ledger import (
     encode_ledger,
 )
 from gradmesh.protocol.progress.transitions import advance_ledger
+from gradmesh.protocol.progress.version4 import ledger as version4_ledger
+from gradmesh.protocol.progress.version4 import transitions as version4_transitions
+from gradmesh.protocol.progress.version4.conversion import convert_ledger
 from gradmesh.protocol.reduce.clip_state import (
     ClipState,
     advance_clip_state,
@@ -24,7 +27,13 @@ from gradmesh.protocol.reduce.clip_state import (
     encode_clip_state,
 )
 from gradmesh.protocol.wire.actions import Log
-from gradmesh.protocol.wire.entries import Entry, EntryId, Header
+from gradmesh.protocol.wire.entries import (
+    FIRST_RULES_VERSION,
+    RULES_VERSION,
+    Entry,
+    EntryId,
+    Header,
+)
 from gradmesh.protocol.wire.masks import decode_mask
 from gradmesh.protocol.wire.plans import RoundPlan
 from gradmesh.protocol.wire.records import Owner
@@ -34,12 +43,16 @@ from gradmesh.protocol.wire.signatures import decode_statement
 
 @dataclass(frozen=True, slots=True)
 class JobState:
-    """The state after `entry`. `header` is None at the start of a log."""
+    """The state after `entry`. `header` is None at the start of a log.
+
+    Until the first entry of the present rules, `ledger` is the conversion of `earlier_ledger`.
+    """
 
     entry: EntryId
     header: Header | None
     ledger: Ledger
     clip_state: ClipState
+    earlier_ledger: version4_ledger.Ledger | None = None
 
     @property
     def plan(self) -> RoundPlan:
@@ -63,25 +76,46 @@ class StoredEntry(LogItem):
     step_index: int = 0
 
 
-class _EncodedState(Struct, frozen=True):
+class _EncodedState(Struct, frozen=True, omit_defaults=True):
     entry: EntryId
     header: Header | None
     ledger: bytes
     clip_state: bytes
+    rules_version: int = FIRST_RULES_VERSION
 
 
 def create_job_state(settings: ProtocolSettings, membership: Membership) -> JobState:
     return JobState(EntryId(), None, create_ledger(settings, membership), ClipState())
 
 
+def create_resumed_state(entry: EntryId, ledger: version4_ledger.Ledger) -> JobState:
+    """Return the state at the start of a log. `ledger` is a result of `resume_ledger`."""
+    return JobState(entry, None, convert_ledger(ledger), ClipState(), ledger)
+
+
 def advance_job_state(
     state: JobState, entry: Entry, settings: ProtocolSettings, membership: Membership, owner: Owner
 ) -> tuple[JobState, StoredEntry, tuple[Log, ...]]:
-    ledger, update, events = advance_ledger(state.ledger, entry.header, settings, membership)
+    """Apply the rules that `entry` names. Raise ValueError unless its signers have `state.plan`."""
+    header, earlier = entry.header, state.earlier_ledger
+    if header.rules_version == RULES_VERSION:
+        earlier = None
+    elif header.rules_version != FIRST_RULES_VERSION or not (earlier or state.entry == EntryId()):
+        raise ValueError(f"entry {header.index} has the rules version {header.rules_version}")
+    else:
+        earlier = earlier or version4_ledger.create_ledger(settings, membership)
+    if header.plan != (expected := state.plan.create_summary(state.entry.index)):
+        raise ValueError(f"entry {header.index} has the signed {header.plan}, expected {expected}")
+    events: tuple[Log, ...] = ()
+    if earlier:
+        earlier, update = version4_transitions.advance_ledger(earlier, header, settings, membership)
+        ledger = convert_ledger(earlier)
+    else:
+        ledger, update, events = advance_ledger(state.ledger, header, settings, membership)
     clip_state = advance_clip_state(state.clip_state, entry)
     step_index = state.plan.get_cursor(owner.index)
     item = StoredEntry(entry.signed, entry.byte_count, entry, None, update, step_index)
-    return JobState(entry.id, entry.header, ledger, clip_state), item, events
+    return JobState(entry.id, header, ledger, clip_state, earlier), item, events
 
 
 def prune_job_states(states: dict[int, JobState], committed_index: int) -> dict[int, JobState]:
@@ -92,11 +126,19 @@ def prune_job_states(states: dict[int, JobState], committed_index: int) -> dict[
 
 
 def encode_job_state(state: JobState) -> bytes:
-    parts = encode_ledger(state.ledger), encode_clip_state(state.clip_state)
+    earlier = state.earlier_ledger
+    ledger = msgspec.msgpack.encode(earlier) if earlier else encode_ledger(state.ledger)
+    version = FIRST_RULES_VERSION if earlier else RULES_VERSION
+    parts = ledger, encode_clip_state(state.clip_state), version
     return msgspec.msgpack.encode(_EncodedState(state.entry, state.header, *parts))
 
 
 def decode_job_state(data: Buffer) -> JobState:
-    encoded = decode_statement(data, _EncodedState)
-    parts = decode_ledger(encoded.ledger), decode_clip_state(encoded.clip_state)
-    return JobState(encoded.entry, encoded.header, *parts)
+    encoded, earlier = decode_statement(data, _EncodedState), None
+    if encoded.rules_version == RULES_VERSION:
+        ledger = decode_ledger(encoded.ledger)
+    else:
+        earlier = decode_statement(encoded.ledger, version4_ledger.Ledger)
+        ledger = convert_ledger(earlier)
+    clip_state = decode_clip_state(encoded.clip_state)
+    return JobState(encoded.entry, encoded.header, ledger, clip_state, earlier)

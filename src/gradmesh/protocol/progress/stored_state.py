@@ -2,6 +2,7 @@
 
 from dataclasses import dataclass, field
 
+from gradmesh.errors import GradmeshError
 from gradmesh.protocol.consensus.committer import RETAINED_CONTRIBUTION_COUNT
 from gradmesh.protocol.consensus.log import LogItem, read_entry
 from gradmesh.protocol.consensus.members import Membership
@@ -74,7 +75,8 @@ def read_stored_state(
 ) -> StoredState | None:
     """Apply the stored amendments to `membership`. Return None if `store` has no record.
 
-    Raise LookupError if the checkpoint before the entries is missing or damaged.
+    Raise LookupError if the checkpoint before the entries is missing or damaged, and GradmeshError
+    if the replay contradicts a signed plan.
     """
     hard_state = round_input = None
     contributions: tuple[Contribution, ...] = ()
@@ -129,7 +131,12 @@ def _append_item(
     needs_vector = summary is not None and summary.has_calibration
     entry = read_entry(store, item) if needs_vector else Entry(item.signed)
     owner = state.hard_state.owner
-    head, stored, _ = advance_job_state(state.head, entry, settings, membership, owner)
+    try:
+        head, stored, _ = advance_job_state(state.head, entry, settings, membership, owner)
+    except ValueError as error:
+        raise GradmeshError(
+            f"The commit log does not replay: {error}. Install the release that wrote it."
+        ) from None
     stored.entry, stored.location, stored.byte_count = None, item.location, item.byte_count
     state.entries.append(stored)
     state.states[header.index] = head

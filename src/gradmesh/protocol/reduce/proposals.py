@@ -13,6 +13,7 @@ from gradmesh.protocol.reduce.context import RoundContext
 from gradmesh.protocol.reduce.summing import RoundTotal, compute_total
 from gradmesh.protocol.reduce.validity import list_current_votes, select_pushes
 from gradmesh.protocol.wire.entries import (
+    RULES_VERSION,
     CheckpointId,
     Entry,
     Header,
@@ -70,6 +71,7 @@ def create_entry(
         next_term=next_term,
         plan=context.plan.create_summary(context.head.index),
         disputed_index=verdicts.disputed_index,
+        rules_version=RULES_VERSION,
     )
     return ProposedEntry(Entry(SignedHeader(msgspec.msgpack.encode(header), {}), vector), result)
 

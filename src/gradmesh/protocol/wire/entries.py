@@ -12,6 +12,10 @@ from gradmesh.protocol.wire.vectors import Vector
 
 # A term is `membership version * TERMS_PER_VERSION + count`, so an amendment starts a higher term.
 TERMS_PER_VERSION = 2**32
+# A restart replays the log, so a release that changes what follows from an entry raises this.
+RULES_VERSION = 5
+# That of an entry which names none.
+FIRST_RULES_VERSION = 4
 
 
 class EntryId(NamedTuple):
@@ -137,6 +141,7 @@ class Header(Struct, frozen=True, omit_defaults=True):
         next_term: Set in the last entry of a term that ends on schedule.
         disputed_index: That of a checkpoint on which too few workers agree. It ends the job.
         plan: The one after `parent`.
+        rules_version: That of the rules which apply this entry. It never falls within a log.
     """
 
     term: Count
@@ -151,6 +156,7 @@ class Header(Struct, frozen=True, omit_defaults=True):
     next_term: Count | None = None
     disputed_index: Count | None = None
     plan: PlanSummary = PlanSummary()
+    rules_version: Count = FIRST_RULES_VERSION
 
     @property
     def index(self) -> int:

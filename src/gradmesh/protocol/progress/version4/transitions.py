@@ -1,0 +1,410 @@
+"""Version 4 of `progress.transitions`."""
+
+import numpy as np
+from msgspec.structs import replace
+
+from gradmesh.protocol.consensus.members import Amendment, Membership
+from gradmesh.protocol.progress.ledger import RestoreUpdate, StepUpdate
+from gradmesh.protocol.progress.schedule import compute_factor, is_last_part
+from gradmesh.protocol.progress.tables import Flags, copy_table
+from gradmesh.protocol.progress.version4 import participation, retention, steering, stopping
+from gradmesh.protocol.progress.version4.accounts import (
+    OUTAGE_FRACTION,
+    ModelProgress,
+    amend_accounts,
+    record_step,
+    sum_weights,
+)
+from gradmesh.protocol.progress.version4.ledger import Ledger
+from gradmesh.protocol.progress.version4.participation import (
+    WORKER_TYPE,
+    Participation,
+    is_small_job,
+)
+from gradmesh.protocol.progress.version4.repairs import RepairPlanner, is_strict_job
+from gradmesh.protocol.progress.version4.repayment import RepaymentPlanner
+from gradmesh.protocol.progress.version4.retention import Snapshot
+from gradmesh.protocol.wire.entries import Header, RoundSum
+from gradmesh.protocol.wire.masks import decode_mask, encode_mask, pack_mask, unpack_mask
+from gradmesh.protocol.wire.settings import Overrides, ProtocolSettings
+from gradmesh.protocol.wire.vectors import STRIPE_BYTES
+
+_MAX_DEPARTURE_CHECKPOINTS = 4
+_REVIEW_INTERVAL_ROUNDS = 16
+
+
+Transition = tuple[Ledger, StepUpdate | RestoreUpdate | None]
+
+
+def advance_ledger(
+    ledger: Ledger, header: Header, settings: ProtocolSettings, membership: Membership
+) -> Transition:
+    builder = _TransitionBuilder(ledger, header, settings, membership)
+    if header.round_sum and not ledger.has_result:
+        builder.apply_sum(header.round_sum)
+        if required_mask := builder.find_required_workers(header.round_sum):
+            builder = _TransitionBuilder(ledger, header, settings, membership)
+            builder.discard_sum(header.round_sum, required_mask)
+    return builder.create_transition()
+
+
+class _TransitionBuilder:
+    def __init__(
+        self, parent: Ledger, header: Header, settings: ProtocolSettings, membership: Membership
+    ) -> None:
+        self._parent, self._index, self._initial_settings = parent, header.index, settings
+        self._settings = settings.apply_overrides(parent.overrides)
+        self._ledger = replace(parent, contributors=b"")
+        self._workers = copy_table(parent.worker_bytes, WORKER_TYPE)
+        self._snapshots = {item.index: item for item in parent.snapshots}
+        self._update: StepUpdate | RestoreUpdate | None = None
+        self._has_slow_worker = False
+        self._workers["voted_round"][unpack_mask(header.voters, len(self._workers))] = parent.round
+        byte_count = header.round_sum.byte_count if header.round_sum else 0
+        self._ledger.stripe_count += max(1, round(byte_count / STRIPE_BYTES))
+        self._has_new_snapshots = bool(header.certified)
+        retention.certify_snapshots(self._snapshots, header.certified)
+        for version in range(parent.membership_version, header.membership_version):
+            self._apply_amendment(membership.amendments[version], membership)
+
+    def _apply_amendment(self, amendment: Amendment, membership: Membership) -> None:
+        ledger, row_count = self._ledger, max(len(self._workers), amendment.member.index + 1)
+        ledger.membership_version, self._has_new_snapshots = amendment.version, True
+        self._workers = copy_table(self._workers.tobytes(), WORKER_TYPE, row_count)
+        participation.amend_workers(self._workers, amendment, membership)
+        if amendment.action == "add" and not ledger.round:
+            ledger.required = encode_mask(pack_mask(self._workers["is_member"]))
+        ledger.model = amend_accounts(ledger.model, amendment, row_count)
+        for index, item in self._snapshots.items():
+            model = amend_accounts(item.model, amendment, row_count)
+            self._snapshots[index] = replace(item, model=model)
+        if amendment.action in ("set", "finish"):
+            self._change_settings(amendment)
+        if amendment.action != "restore":
+            return
+        snapshot = self._snapshots.get(amendment.checkpoint_index)
+        is_final = (
+            ledger.has_result and self._parent.has_result and self._parent.snapshots[-1].certified
+        )
+        if snapshot and snapshot.certified and not is_final:
+            ledger.has_result, ledger.restore_indexes = False, ()
+            self._restore_snapshot(snapshot)
+            if snapshot.model.max_position > self._settings.rounds:
+                self._set_overrides(
+                    ledger.overrides | {steering.ROUNDS_KEY: snapshot.model.max_position}
+                )
+        else:
+            ledger.failed_restore_version = amendment.version
+
+    def _change_settings(self, amendment: Amendment) -> None:
+        ledger, previous = self._ledger, self._settings
+        self._set_overrides(steering.resolve_overrides(ledger, amendment, self._initial_settings))
+        ratio = self._settings.learning_rate / previous.learning_rate
+        ledger.model = steering.scale_peak_rate(ledger.model, ratio)
+        for index, item in self._snapshots.items():
+            self._snapshots[index] = replace(
+                item, model=steering.scale_peak_rate(item.model, ratio)
+            )
+        if ledger.has_result and self._settings.rounds > previous.rounds:
+            ledger.has_result = False
+            if previous.validation_rounds:
+                ledger.model = stopping.replace_best_versions(
+                    ledger.model, (ledger.periodic_index,)
+                )
+        self._invalidate_totals()
+
+    def _set_overrides(self, overrides: Overrides) -> None:
+        self._ledger.overrides = overrides
+        self._settings = self._initial_settings.apply_overrides(overrides)
+
+    def _record_sum(self, round_sum: RoundSum) -> Participation:
+        ledger, settings = self._ledger, self._settings
+        timed_out_mask = decode_mask(ledger.required) & ~decode_mask(round_sum.contributors)
+        ledger.timed_out = encode_mask(decode_mask(ledger.timed_out) | timed_out_mask)
+        ledger.required = b""
+        if not (round_sum.is_conserved or ledger.failed_index):
+            ledger.failed_index = self._index
+        parts = participation.record_reports(self._workers, round_sum, ledger.round, settings)
+        self._has_slow_worker = min(round_sum.step_counts.values(), default=2) < 2
+        if round_sum.has_expired_rows:
+            ledger.restore_indexes = ()
+        return parts
+
+    def apply_sum(self, round_sum: RoundSum) -> None:
+        ledger, settings, parts = self._ledger, self._settings, self._record_sum(round_sum)
+        needs_review = self._needs_review(round_sum)
+        if needs_review and self._repair_absences(parts.is_contributing):
+            ledger.expected_repair_rounds = 0
+        elif ledger.model.position == settings.rounds:
+            self._select_result(round_sum, parts)
+        elif round_sum.weight:
+            if ledger.has_steady_churn or settings.is_continuous:
+                ledger.restore_indexes = ()
+            elif round_sum.contributors != self._parent.contributors:
+                self._plan_restore_point(parts.is_absent)
+            if ledger.needs_validation and round_sum.validations:
+                self._validate_model(round_sum, parts)
+            self._take_step(round_sum, parts)
+            if ledger.model.position == settings.rounds:
+                self._plan_last_round(round_sum.compute_seconds)
+            elif needs_review:
+                ledger.expected_repair_rounds = self._count_repair_rounds(
+                    self._workers["is_member"]
+                )
+
+    def find_required_workers(self, round_sum: RoundSum) -> int:
+        ledger, workers = self._ledger, self._workers
+        if ledger.has_steady_churn or self._settings.is_continuous:
+            return 0
+        is_absent = workers["is_member"] & ~unpack_mask(round_sum.contributors, len(workers))
+        is_awaited = ~unpack_mask(ledger.timed_out, len(workers))
+        if not (is_absent & is_awaited).any():
+            return 0
+        planner = self._create_planner(is_awaited)
+        mask = pack_mask(is_absent & planner.is_claimant)
+        return mask if mask and planner.exceeds_absence_limit(self._list_restore_points()) else 0
+
+    def discard_sum(self, round_sum: RoundSum, required_mask: int) -> None:
+        self._record_sum(round_sum)
+        self._ledger.required = encode_mask(required_mask)
+
+    def create_transition(self) -> Transition:
+        ledger, settings, workers = self._ledger, self._settings, self._workers
+        position, is_running = ledger.model.position, not ledger.has_result
+        ledger.expected_repair_rounds *= is_running
+        ledger.remaining_rounds = settings.rounds - position + ledger.expected_repair_rounds
+        ledger.needs_validation = is_running and stopping.is_validation_due(settings, position)
+        is_synchronous = ledger.needs_validation
+        if position < settings.rounds and is_last_part(settings, position):
+            lag = compute_factor(settings, position) * settings.max_total_age
+            is_synchronous |= lag > 1 or is_small_job(workers)
+        max_age = settings.max_total_age
+        if is_small_job(workers):
+            max_age = self._has_slow_worker * max_age // 2
+        ledger.has_overlap = settings.tracking.overlap and not ledger.needs_validation
+        ledger.max_total_age = (0 if is_synchronous else max_age) + ledger.has_overlap
+        ledger.is_strict = is_strict_job(ledger, settings)
+        has_debts = np.count_nonzero(ledger.model.accounts["debt"]) and not settings.is_continuous
+        if has_debts or ledger.weight_factors:
+            is_present = ledger.model.accounts["absent_count"] == 0
+            planner = RepaymentPlanner(ledger, workers, is_present, settings)
+            ledger.weight_factors = planner.plan_factors()
+        ledger.worker_bytes = workers.tobytes()
+        self._plan_checkpoints()
+        return ledger, self._update
+
+    def _create_planner(self, is_present: Flags) -> RepairPlanner:
+        return RepairPlanner(self._ledger, self._workers, is_present, self._settings)
+
+    def _list_restore_points(self) -> list[Snapshot]:
+        return [self._snapshots[index] for index in self._ledger.restore_indexes]
+
+    def _needs_review(self, round_sum: RoundSum) -> bool:
+        ledger = self._ledger
+        if self._settings.is_continuous:
+            return False
+        return bool(np.count_nonzero(self._workers["missed_count"])) and (
+            round_sum.contributors != self._parent.contributors
+            or ledger.round % _REVIEW_INTERVAL_ROUNDS == 0
+            or is_last_part(self._settings, ledger.model.position)
+        )
+
+    def _count_repair_rounds(self, is_present: Flags) -> int:
+        return self._create_planner(is_present).plan_repair(self._list_restore_points())[1]
+
+    def _plan_last_round(self, compute_seconds: float) -> None:
+        ledger, timeout = self._ledger, self._settings.network.start_timeout_seconds
+        absent_counts = ledger.model.accounts["absent_count"]
+        may_return = self._workers["is_member"] & (absent_counts * compute_seconds < timeout)
+        if not self._settings.is_continuous:
+            ledger.expected_repair_rounds = self._count_repair_rounds(may_return)
+        is_open = absent_counts[may_return].any() or ledger.expected_repair_rounds
+        ledger.has_result = not (is_open or self._settings.validation_rounds)
+        self._workers["backoff"] = 0
+        is_required = may_return & self._workers["is_expected"] & (not ledger.has_steady_churn)
+        if not ledger.expected_repair_rounds:
+            is_required &= absent_counts > 0
+        ledger.required = encode_mask(pack_mask(is_required))
+
+    def _repair_absences(self, is_present: Flags) -> bool:
+        ledger = self._ledger
+        snapshot, count = self._create_planner(is_present).plan_repair(self._list_restore_points())
+        if snapshot:
+            if snapshot.certified:
+                ledger.repair_rounds += self._restore_snapshot(snapshot)
+            return True
+        if count:
+            ledger.repair_rounds += count
+            ledger.restore_indexes = ()
+            ledger.model = replace(ledger.model, position=ledger.model.position - count)
+            ledger.extension_rounds += count
+            self._invalidate_totals()
+        return count > 0
+
+    def _restore_snapshot(self, snapshot: Snapshot) -> int:
+        ledger = self._ledger
+        count = max(0, ledger.model.step_count - snapshot.model.step_count)
+        ledger.restore_indexes = tuple(i for i in ledger.restore_indexes if i <= snapshot.index)
+        self._load_checkpoint(snapshot, snapshot.model)
+        ledger.extension_rounds += count
+        return count
+
+    def _load_checkpoint(self, snapshot: Snapshot, model: ModelProgress) -> None:
+        assert snapshot.certified
+        ledger, self._update = self._ledger, RestoreUpdate(snapshot.certified)
+        ledger.model = model
+        retention.discard_branch(self._snapshots, snapshot)
+        self._has_new_snapshots = True
+        ledger.restored_indexes = ledger.restored_indexes | {self._index: snapshot.index}
+        self._invalidate_totals()
+
+    def _invalidate_totals(self) -> None:
+        ledger = self._ledger
+        ledger.restored_model_number = ledger.model_number = self._parent.model_number + 1
+
+    def _plan_restore_point(self, is_absent: Flags) -> None:
+        ledger, points, model = self._ledger, self._list_restore_points(), self._ledger.model
+        absent_counts = model.accounts["absent_count"]
+        planner = self._create_planner(is_departing := is_absent & (absent_counts == 0))
+        needed = planner.select_restore_points(points, self._workers["is_expected"])
+        step_counts = {item.model.step_count for item in needed}
+        step_counts.update((model.step_count - absent_counts[is_absent]).tolist())
+        points = [item for item in points if item.model.step_count in step_counts]
+        indexes = [item.index for item in points]
+        is_due = bool(is_departing.any())
+        if points:
+            is_due = (
+                bool(planner.is_claimant.any()) and points[-1].model.step_count < model.step_count
+            )
+        if is_due and ledger.departure_count < _MAX_DEPARTURE_CHECKPOINTS:
+            ledger.departure_count += 1
+            indexes = [*indexes[:1], *indexes[1:][-1:], self._plan_parent_checkpoint()]
+        ledger.restore_indexes = tuple(indexes)
+
+    def _plan_parent_checkpoint(self) -> int:
+        index, self._has_new_snapshots = self._index - 1, True
+        self._snapshots.setdefault(index, Snapshot(index, self._parent.round, self._parent.model))
+        return index
+
+    def _compare_versions(self, round_sum: RoundSum) -> stopping.Comparison:
+        ledger = self._ledger
+        if not ledger.model.best_indexes:
+            return stopping.Comparison(is_best=True)
+        ledger.model = stopping.record_validations(ledger.model, round_sum.validations)
+        best_position = self._snapshots[ledger.model.best_indexes[-1]].model.position
+        return stopping.compare_versions(ledger.model, best_position, self._workers, self._settings)
+
+    def _validate_model(self, round_sum: RoundSum, parts: Participation) -> None:
+        is_best, is_worse, skipped_rounds = self._compare_versions(round_sum)
+        ledger, model = self._ledger, self._ledger.model
+        if is_best or (not is_worse and self._has_repaid_best_version()):
+            is_disputable = (parts.is_absent & self._workers["is_member"]).any()
+            earlier = model.best_indexes[:1] if is_disputable else model.best_indexes[:-1]
+            best_indexes = (*earlier, self._plan_parent_checkpoint())
+            ledger.model = stopping.replace_best_versions(model, best_indexes)
+        elif skipped_rounds:
+            position = model.position + skipped_rounds
+            model = replace(
+                model, position=position, max_position=max(position, model.max_position)
+            )
+            skipping = replace(ledger, model=model)
+            planner = RepairPlanner(skipping, self._workers, parts.is_contributing, self._settings)
+            if not planner.count_extension_rounds(planner.is_claimant):
+                ledger.model = model
+                ledger.round += skipped_rounds
+                self._workers["missed_round"] += skipped_rounds
+                ledger.skipped_rounds += skipped_rounds
+
+    def _has_repaid_best_version(self) -> bool:
+        model = self._ledger.model
+        debtors, best_debtors = (
+            pack_mask(item.find_debtors() & self._workers["is_member"])
+            for item in (model, self._snapshots[model.best_indexes[-1]].model)
+        )
+        return debtors != best_debtors == debtors | best_debtors
+
+    def _take_step(self, round_sum: RoundSum, parts: Participation) -> None:
+        ledger, workers, settings = self._ledger, self._workers, self._settings
+        absent_shards: tuple[int, ...] = ()
+        if np.count_nonzero(parts.is_absent):
+            is_absent = parts.is_absent & workers["is_member"]
+            absent_shards = tuple(workers["shard_index"][is_absent].tolist())
+            self._count_departures(is_absent, OUTAGE_FRACTION * round_sum.weight)
+            participation.record_absences(workers, parts.is_absent, ledger.round, settings)
+        ledger.incomplete_step_count += bool(absent_shards)
+        ledger.overlap_count *= bool(absent_shards)
+        self._update = StepUpdate(ledger.model.position, absent_shards, ledger.overrides)
+        ledger.contributors = round_sum.contributors
+        ledger.round += 1
+        ledger.model_number += 1
+        model = record_step(
+            ledger.model,
+            workers,
+            parts,
+            round_sum,
+            ledger.round,
+            settings,
+            is_strict=ledger.is_strict,
+            ignores_late_returns=ledger.ignores_late_returns(settings),
+        )
+        if settings.is_continuous:
+            model = steering.cancel_debts(ledger.model, model, parts, round_sum, settings)
+        ledger.model = model
+
+    def _count_departures(self, is_absent: Flags, max_weight: float) -> None:
+        ledger, workers = self._ledger, self._workers
+        weight = sum_weights(workers, is_absent & (ledger.model.accounts["absent_count"] == 0))
+        ledger.overlap_count += 0 < weight <= max_weight
+        if self._settings.has_row_owners:
+            ledger.churn_count += weight > 0
+        else:
+            ledger.churn_count = max(ledger.churn_count, ledger.overlap_count)
+
+    def _select_result(self, round_sum: RoundSum, parts: Participation) -> None:
+        ledger, is_worse = self._ledger, self._compare_versions(round_sum).is_worse
+        accounts, best_indexes = ledger.model.copy_accounts(), ledger.model.best_indexes
+        accounts["absent_count"] *= parts.is_absent
+        ledger.model = replace(ledger.model, account_bytes=accounts.tobytes())
+        if is_worse:
+            if not (best := self._snapshots[best_indexes[-1]]).certified:
+                return
+            self._load_checkpoint(best, stopping.select_version(ledger.model, best.model))
+            ledger.restore_indexes = ()
+        ledger.model = stopping.replace_best_versions(ledger.model, best_indexes[:-1])
+        ledger.has_result = not (is_worse or ledger.model.best_indexes)
+
+    def _plan_checkpoints(self) -> None:
+        ledger, snapshots = self._ledger, self._snapshots
+        if ledger.has_result:
+            is_due = not self._parent.has_result
+        else:
+            is_due = retention.is_checkpoint_due(
+                snapshots, ledger.periodic_index, ledger.stripe_count
+            )
+        if is_due:
+            snapshots[self._index] = Snapshot(self._index, ledger.round, ledger.model)
+            allowed_count = retention.count_allowed_checkpoints(snapshots, ledger.stripe_count)
+            ledger.departure_count = max(0, ledger.departure_count - allowed_count)
+            ledger.periodic_index, ledger.stripe_count = self._index, 0
+        elif not self._has_new_snapshots:
+            return
+        base_index = retention.find_base_index(snapshots.values())
+        usable = {i for i, item in snapshots.items() if item.certified or i >= base_index}
+        ledger.restore_indexes = tuple(i for i in ledger.restore_indexes if i in usable)
+        if not usable.issuperset(ledger.model.best_indexes):
+            best_indexes = tuple(i for i in ledger.model.best_indexes if i in usable)
+            ledger.model = stopping.replace_best_versions(ledger.model, best_indexes)
+        ledger.restored_indexes = {
+            i: j for i, j in ledger.restored_indexes.items() if i > base_index
+        }
+        pinned = [
+            ledger.periodic_index,
+            *ledger.model.best_indexes,
+            *ledger.restored_indexes.values(),
+            *retention.list_erasing_indexes(
+                snapshots.values(), ledger.model, self._workers["is_member"]
+            ),
+        ]
+        for index in ledger.restore_indexes:
+            pinned += [index, *snapshots[index].model.best_indexes]
+        ledger.snapshots = retention.select_snapshots(snapshots.values(), pinned, ledger.round)

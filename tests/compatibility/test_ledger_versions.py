@@ -1,0 +1,196 @@
+"""The logs of release 0.6.0 replay by its rules, and continue by the present ones."""
+
+import json
+import subprocess
+import sys
+from pathlib import Path
+
+import msgspec
+import numpy as np
+import pytest
+import safetensors.numpy
+
+import gradmesh
+from gradmesh import protocol
+from gradmesh.client.states import read_durable_state
+from gradmesh.errors import GradmeshError
+from gradmesh.protocol.progress.job_state import advance_job_state, create_job_state
+from gradmesh.protocol.progress.ledger import StepUpdate
+from gradmesh.protocol.progress.version4 import transitions
+from gradmesh.worker.event_log import read_event_messages
+from tests.compatibility.archives import (
+    assert_resumed,
+    extract_files,
+    extract_job,
+    read_files,
+    read_start,
+)
+from tests.compatibility.test_resumption import replace_addresses
+from tests.workspace import TIMEOUT_SECONDS, TRAIN
+
+RELEASE = "0.6.0"
+
+
+class RecordedLog(msgspec.Struct):
+    """Each record has a header, and the digest of the ledger and the update that follow from it."""
+
+    settings: protocol.ProtocolSettings
+    worker_count: int
+    amendments: list[protocol.Amendment]
+    records: list[tuple[bytes, bytes, tuple[int, tuple[int, ...]] | int | None]]
+
+
+def compute_ledger_digest(state):
+    return protocol.compute_digest(msgspec.msgpack.encode(state.earlier_ledger))
+
+
+def create_membership(log):
+    members = [protocol.Member(index, "site") for index in range(log.worker_count)]
+    amendments = {b"%d" % item.version: item for item in log.amendments}
+    membership = protocol.Membership([protocol.Site("site", ("site",))], members, amendments.get)
+    membership.apply_amendments(amendments)
+    return membership
+
+
+def resume_run(workspace, name):
+    paths = [path for path in extract_job(name, RELEASE) if path.parts[0] == "run"]
+    stored_states = list(map(read_durable_state, paths))
+    workspace.set_step_seconds(0)
+
+    report = workspace.run_json(*TRAIN)
+
+    assert report["audit"]["findings"] == []
+    for path, before in zip(paths, stored_states, strict=True):
+        after = read_durable_state(path)
+        assert after.committed.plan.is_final and after.published_round > before.published_round
+        assert not list(read_event_messages(path, "invalid_message"))
+    return report
+
+
+def test_random_logs_give_the_recorded_ledgers_also_from_a_checkpoint(workspace):
+    extract_files("ledgers", RELEASE)
+    logs = msgspec.msgpack.decode(Path("ledgers.msgpack").read_bytes(), type=list[RecordedLog])
+    assert len(logs) == 72
+
+    for log in logs:
+        membership, owner = create_membership(log), protocol.Owner("job", 0, 1, "<f4")
+        state = create_job_state(log.settings, membership)
+        for content, digest, expected_update in log.records:
+            entry = protocol.Entry(protocol.SignedHeader(content, {}))
+            state, item, _ = advance_job_state(state, entry, log.settings, membership, owner)
+            assert compute_ledger_digest(state).startswith(digest)
+            if isinstance(update := item.update, StepUpdate):
+                assert (update.position, update.absent_shards) == expected_update
+            else:
+                assert (update and update.checkpoint.entry.index) == expected_update
+            if entry.id.index % 50 == 0:
+                state = protocol.decode_job_state(protocol.encode_job_state(state))
+
+
+def test_earlier_logs_convert_to_the_start_checkpoints_of_the_release(workspace, monkeypatch):
+    """A worker accepts another's start checkpoint only if its own conversion has equal bytes."""
+    extract_files("ledgers", RELEASE)
+    for release, name, digests in json.loads(Path("start-digests.json").read_text()):
+        (directory := workspace.path / release / name).mkdir(parents=True)
+        monkeypatch.chdir(directory)
+        paths = extract_job(name, release)
+        assert {str(p): read_start(p)[0].hard_state.base.digest.hex() for p in paths} == digests
+
+
+@pytest.mark.parametrize(
+    "name",
+    [
+        "absence_run",
+        "amended_run",
+        "continuous_run",
+        "defended_run",
+        "early_stopping_run",
+        "repair_run",
+        "repayment_run",
+    ],
+)
+def test_commands_read_the_model_and_the_ledger_that_the_release_had(workspace, name):
+    paths, logs = extract_job(name, RELEASE), read_files("run", "commits-*")
+    states = json.loads(Path("states.json").read_text())
+
+    status, audit = gradmesh.get_job_status("run"), gradmesh.audit_job("run")
+
+    for path in paths:
+        digest = compute_ledger_digest(read_durable_state(path).head)
+        assert digest.hex() == states[str(path)]["ledger_digest"]
+    for worker in status.workers:
+        assert worker.round >= paths[Path(f"run/workers/{worker.index}")]["round"]
+    assert not audit.violations and not audit.altered_sums and not audit.relative_error
+    assert read_files("run", "commits-*") == logs
+
+
+def test_a_replay_that_contradicts_a_signed_plan_is_refused(workspace, monkeypatch):
+    extract_job("repair_run", RELEASE)
+    monkeypatch.setattr(transitions.RepairPlanner, "plan_repair", lambda *_: (None, 0))
+
+    with pytest.raises(GradmeshError, match=r"does not replay: entry \d+ has the signed"):
+        read_durable_state(Path("run/workers/0"))
+
+
+@pytest.mark.parametrize(
+    ("name", "worker_count"), [("absence_run", 4), ("repair_run", 4), ("defended_run", 20)]
+)
+def test_a_run_resumes_and_ends_with_equal_weights(workspace, name, worker_count):
+    report = resume_run(workspace, name)
+
+    np.testing.assert_allclose(workspace.read_weights(), 1 / worker_count, rtol=0.02)
+    assert not report["audit"]["has_unverified_weights"]
+
+
+def test_a_run_resumes_from_logs_of_different_lengths_during_a_repayment(workspace):
+    report = resume_run(workspace, "repayment_run")
+
+    assert min(report["audit"]["applied_weights"].values()) > 0.98
+    # The release recorded no deficits for a built-in model.
+    assert report["audit"]["has_unverified_weights"]
+
+
+def test_early_stopping_keeps_its_best_version(workspace):
+    report = resume_run(workspace, "early_stopping_run")
+
+    expected = json.loads(Path("report.json").read_text())
+    assert report["metrics"]["log_loss"] < 1.01 * expected["metrics"]["log_loss"]
+
+
+def test_a_continuous_run_finishes_with_its_changed_settings(workspace):
+    progresses = extract_job("continuous_run", RELEASE)
+
+    gradmesh.finish_job("run")
+    workspace.run(*TRAIN)
+
+    assert_resumed(progresses)
+    assert gradmesh.get_settings("run")["training.batch_size"] == 96
+
+
+def test_a_finished_run_gives_its_model_to_a_worker_without_a_disk(workspace):
+    extract_job("early_stopping_run", RELEASE)
+    expected = safetensors.numpy.load_file("finished/model.safetensors")
+    Path("finished/workers/1").rename("lost-disk")
+
+    workspace.run(*TRAIN[:-1], "finished")
+
+    for directory in ("finished", "finished/workers/1"):
+        actual = safetensors.numpy.load_file(f"{directory}/model.safetensors")
+        np.testing.assert_equal(actual, expected)
+
+
+def test_a_training_loop_ends_as_it_did_under_the_release(workspace):
+    pytest.importorskip("torch")
+    progresses = extract_job("loop_run", RELEASE)
+    replace_addresses(Path("kits"), workspace.reserve_addresses(3))
+
+    commands = ([sys.executable, "own_loop.py", f"kits/worker-{i}", f"state-{i}"] for i in range(3))
+    processes = [subprocess.Popen(command, stdout=subprocess.PIPE) for command in commands]
+
+    for process in processes:
+        assert float(process.communicate(timeout=TIMEOUT_SECONDS)[0].split()[-1]) > 0.98
+    assert_resumed(progresses)
+    gradmesh.export_model("state-0", "model.safetensors")
+    actual, expected = (safetensors.numpy.load_file(f"{n}.safetensors") for n in ("model", "final"))
+    for name, tensor in expected.items():
+        np.testing.assert_allclose(actual[name], tensor, atol=0.02)
