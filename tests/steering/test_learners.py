@@ -61,7 +61,22 @@ def test_a_changed_batch_has_its_size_and_repeats_no_row(batch_size, starts, cur
     settings = ProtocolSettings(rounds=9, local_steps=2, batch_size=4).apply_overrides(overrides)
     task = GradientTask(10, settings.local_steps, 0, overrides=overrides)
     assert learner.compute_gradient(task).next_step_index == 10 + settings.local_steps == cursor
-    assert trainer.batches == [list(range(start, start + batch_size)) for start in starts]
+    for rows, start in zip(trainer.batches, starts, strict=True):
+        assert len(rows) == len(set(rows) & set(range(start, start + starts[1] - 40))) == batch_size
+
+
+@pytest.mark.parametrize("batch_size", [1, 3, 6])
+def test_a_changed_batch_weights_the_rows_of_a_small_shard_equally(batch_size):
+    trainer, source = (
+        RecordingTrainer(),
+        SimpleNamespace(read_batch=lambda _: read_numbered_rows(0)),
+    )
+    learner = create_learner(trainer, source, 1.0, TrainingConfig(batch_size=4))
+    learner.compute_gradient(
+        GradientTask(0, 4000, 0, overrides={"training.batch_size": batch_size})
+    )
+    rows = np.ravel(trainer.batches).astype(int)
+    assert np.bincount(rows, minlength=4) / len(rows) == pytest.approx([0.25] * 4, abs=0.025)
 
 
 def test_a_step_has_the_rate_of_a_job_with_the_changed_keys():

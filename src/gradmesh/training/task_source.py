@@ -1,7 +1,7 @@
 """Gives a learner minibatches with the size and the labels that its current task specifies.
 
 Cursors keep counting minibatches of the job's first size, so they only rise, and no row is read
-twice. A new minibatch is the start of as many of those as it needs.
+twice. A new minibatch is a random sample of the rows of as many of those as it needs.
 """
 
 from dataclasses import replace
@@ -31,7 +31,10 @@ class TaskSource:
         else:
             indexes = range(self._find_cursor(step_index), self._find_cursor(step_index + 1))
             batches = [self._batch_source.read_batch(index) for index in indexes]
-            batch = slice_batch(concatenate_batches(batches), slice(self._size))
+            batch = concatenate_batches(batches)
+            # A shard that fits in one minibatch is not shuffled.
+            order = np.random.default_rng(indexes.start).permutation(len(batch.labels))
+            batch = slice_batch(batch, np.sort(order[: self._size]))
         return (
             replace(batch, labels=np.zeros_like(batch.labels)) if self._has_zero_labels else batch
         )
