@@ -51,6 +51,12 @@ class Worker:
         )
         return self.read_rows()
 
+    def assert_restart_rejects(self, cause, expected_rows):
+        assert self.restart_shard() == list(expected_rows)
+        for _ in range(3):
+            (message,) = self.shard.rejected_files
+            assert cause in message and self.read_rows(scan_count=1) == list(expected_rows)
+
     def remove_tail_digests(self):
         history = json.loads((path := self.state / "shard-files.json").read_text())
         del history["changes"][0]["tail_digests"]
@@ -132,14 +138,18 @@ def test_accepted_file_without_a_final_line_break_survives_a_copy_and_an_append(
 
 @pytest.mark.parametrize("row_count", [3, 300])
 @pytest.mark.parametrize("has_other_file", [False, True])
-def test_restart_refuses_a_truncated_replacement(worker, row_count, has_other_file):
+def test_restart_uses_no_row_of_a_truncated_replacement(worker, row_count, has_other_file):
     if has_other_file:
         worker.append_bytes("other.csv", HEADER + format_rows(10, 20))
     expected = worker.restart_shard()
     (worker.path / "archive.csv").write_bytes(HEADER + format_rows(100, 100 + row_count)[:-2])
     assert worker.read_rows(scan_count=2) == expected
-    with pytest.raises(InputError, match=r"archive\.csv: the last line has no line break"):
-        worker.restart_shard()
+    cause = "archive.csv: the last line has no line break"
+    if has_other_file:
+        worker.assert_restart_rejects(cause, range(10, 20))
+    else:
+        with pytest.raises(InputError, match=cause):
+            worker.restart_shard()
 
 
 @pytest.mark.parametrize("is_atomic", [False, True])
@@ -157,9 +167,10 @@ def test_file_that_is_overwritten_by_an_empty_one_keeps_its_rows(worker, name, i
     assert worker.read_rows(scan_count=3) == list(range(20))
     assert worker.events == ["file_rejected"]
     worker.append_bytes("new.csv", HEADER + format_rows(20, 30))
-    assert worker.read_rows(scan_count=3) == list(range(20))
-    with pytest.raises(InputError, match=f"{name}: the file has become empty"):
-        worker.restart_shard()
+    assert worker.read_rows(scan_count=3) == list(range(30))
+    worker.assert_restart_rejects(
+        f"{name}: the file has become empty", [*range(10), *range(20, 30)]
+    )
     worker.append_bytes(name, HEADER)
     assert worker.restart_shard() == [*range(10), *range(20, 30)]
 
@@ -354,7 +365,7 @@ def test_slow_overwrite_keeps_the_rows_of_a_cached_shard(worker, is_restarted):
     assert sorted(rows) == list(range(41_000))
 
 
-def test_new_file_waits_for_a_slow_export_of_the_same_rows(worker):
+def test_slow_export_of_the_same_rows_loses_none_and_delays_no_file_for_long(worker):
     worker.append_bytes("export.csv", content := HEADER + format_rows(1000, 1900))
     expected = worker.restart_shard()
     (worker.path / "export.csv").write_bytes(b"")
@@ -362,7 +373,9 @@ def test_new_file_waits_for_a_slow_export_of_the_same_rows(worker):
     worker.append_bytes("export.csv", content[:4200])
     for start in range(4200, 6000, 60):
         worker.append_bytes("export.csv", content[start : start + 60])
-        assert worker.read_rows(scan_count=1) == expected
+        rows = worker.read_rows(scan_count=1)
+        assert [row for row in rows if row not in range(20, 30)] == expected
+    assert rows == sorted([*expected, *range(20, 30)])
 
 
 @pytest.mark.parametrize("name", ["log.csv.1", "renamed.csv"])
@@ -420,7 +433,7 @@ def test_log_keeps_its_rows_until_its_compressed_file_is_accepted(worker, append
 
 
 @pytest.mark.parametrize("has_source", [False, True])
-def test_restart_refuses_to_lose_a_log_to_an_invalid_compressed_file(worker, has_source):
+def test_restart_names_a_log_that_is_lost_to_an_invalid_compressed_file(worker, has_source):
     worker.append_bytes("log.csv", content := HEADER + format_rows(10, 20))
     worker.restart_shard()
     (worker.path / "log.csv").rename(worker.path / "log.csv.1")
@@ -429,8 +442,7 @@ def test_restart_refuses_to_lose_a_log_to_an_invalid_compressed_file(worker, has
         assert worker.restart_shard() == list(range(20))
     else:
         (worker.path / "log.csv.1").unlink()
-        with pytest.raises(InputError, match=r"log\.csv\.1\.gz: row 12 has 1 fields"):
-            worker.restart_shard()
+        worker.assert_restart_rejects("log.csv.1.gz: row 12 has 1 fields", range(10))
 
 
 @pytest.mark.parametrize("name", ["logins.csv", "log-2.csv", "log.csv.1.gz"])
@@ -514,8 +526,7 @@ def test_file_that_is_overwritten_by_an_incomplete_header_keeps_its_rows(worker,
     worker.append_bytes(name, content)
     assert worker.read_rows(scan_count=3) == list(range(20))
     assert worker.events == ["file_rejected"]
-    with pytest.raises(InputError, match=f"{name}: no column named 'row'"):
-        worker.restart_shard()
+    worker.assert_restart_rejects(f"{name}: no column named 'row'", range(10))
 
 
 def test_header_of_an_emptied_file_needs_no_partition_column(worker):

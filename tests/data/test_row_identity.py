@@ -53,7 +53,7 @@ def test_identifier_is_found_and_is_no_feature(
     create_manifest, columns, settings, copy_count, expected
 ):
     manifest = create_manifest(columns, settings, copy_count)
-    assert manifest.row_identity == expected
+    assert manifest.row_identity == replace(expected, has_nested_numbers=True)
     assert manifest.encoding.get_column_names() == ["amount", "mcc"]
 
 
@@ -61,6 +61,7 @@ def test_identifier_is_found_and_is_no_feature(
     ("columns", "copy_count", "expected"),
     [
         ({"time": SECONDS}, 3, RowIdentity("time", uses_values=True)),
+        ({"last_updated": SECONDS + 9, "time": SECONDS}, 1, RowIdentity("time", uses_values=True)),
         ({"time": HOURS}, 3, RowIdentity(uses_values=True)),
         ({"date": DATES}, 1, RowIdentity(uses_values=True)),
         ({"date": DATES}, 3, RowIdentity()),
@@ -71,7 +72,7 @@ def test_identifier_is_found_and_is_no_feature(
 )
 def test_identity_among_features(create_manifest, caplog, columns, copy_count, expected):
     manifest = create_manifest(columns, "", copy_count)
-    assert manifest.row_identity == expected
+    assert manifest.row_identity == replace(expected, has_nested_numbers=True)
     assert columns.keys() < set(manifest.encoding.get_column_names())
     has_warning = "67% of the sampled rows equal an earlier one" in caplog.text
     assert has_warning == (copy_count > 1 and expected == RowIdentity())

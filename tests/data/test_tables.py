@@ -270,8 +270,7 @@ def test_growing_table_has_each_current_row_once(root, worker, is_restarted):
     def assert_epoch(expected):
         if is_restarted:
             worker.restart_shard()
-        else:
-            worker.shard.scan_directory()
+        worker.shard.scan_directory()
         assert worker.read_epoch() == list(expected)
 
     append_row_groups(root, 0, 2000)
@@ -333,6 +332,33 @@ def test_partly_copied_commit_is_not_used(root, worker, tmp_path):
     shutil.copy(complete_path, path)
     worker.shard.scan_directory()
     assert worker.read_epoch() == list(range(20, 60))
+
+
+@pytest.mark.parametrize("file_count", [1, 2])
+def test_restart_keeps_the_version_before_a_rejected_one(root, worker, file_count):
+    for start in range(0, 20 * file_count, 20):
+        write_deltalake(root, create_rows(start, start + 20), mode="append")
+    worker.restart_shard()
+    DeltaTable(root).update(updates={"label": "7"}, predicate="row = 3")
+    for _ in range(2):
+        worker.shard.scan_directory()
+        worker.shard.scan_directory()
+        assert "the label is not 0, 1" in worker.shard.rejected_files[0]
+        worker.restart_shard()
+        assert worker.read_epoch() == list(range(20 * file_count))
+    DeltaTable(root).delete("row < 20")
+    write_deltalake(root, create_rows(100, 120), mode="append")
+    worker.shard.scan_directory()
+    assert worker.read_epoch() == [*range(20, 20 * file_count), *range(100, 120)]
+
+
+def test_restart_repeats_the_deletions_of_the_recorded_version(root, worker):
+    append_row_groups(root, 0, 100)
+    writers.delete_delta_rows(root, range(20))
+    worker.restart_shard()
+    DeltaTable(root).update(updates={"label": "7"}, predicate="row = 30")
+    worker.restart_shard()
+    assert worker.read_epoch() == list(range(20, 100))
 
 
 def test_train_reads_tables_in_forked_workers_and_resumes_after_a_compaction(workspace):

@@ -83,7 +83,8 @@ def open_shard(request, tmp_path):
             shard.close()
         path, state, size = tmp_path / "shard", tmp_path / "state", MEMORY_BYTES[request.param]
         create = partial(ShardSampler, path, ENCODING, BATCH_SIZE, 0, memory_bytes=size, **options)
-        shards.append(GrowingShard(path, ENCODING, create, state, state / "c", print, 0, config))
+        arguments = state, state / "c", print, 0, config, options.get("roles")
+        shards.append(GrowingShard(path, ENCODING, create, *arguments))
         shards[-1].read_batch(0)
         return shards[-1]
 
@@ -268,6 +269,26 @@ def test_rows_that_leave_the_window_cannot_be_repeated(open_shard, write_file):
     shard, learner = start_learner()
     assert has_expired_rows(4) and not has_expired_rows(6, window="40d")
     assert [has_expired_rows(step, window="20d") for step in (8, 8, 10)] == [True, True, False]
+
+
+def test_loss_of_rows_is_reported_by_a_gradient_that_the_job_counts(open_shard, write_file):
+    def list_reports(*steps):
+        return [learner.compute_gradient(GradientTask(s, 1, s)).has_expired_rows for s in steps]
+
+    write_file("shard/0.csv", create_columns(range(100)))
+    shard, trainer = (
+        open_shard(config := DataConfig(shards="*")),
+        create_trainer(ModelConfig(), ENCODING),
+    )
+    inner = create_learner(trainer, shard, 1, TrainingConfig())
+    learner = ShardLearner(inner, shard, config, has_lost_rows=True)
+    assert list_reports(1, 1, 2, 3, 4, 4, 5) == [True] * 6 + [False]
+    for step, rows in ((6, []), (7, range(100, 200))):
+        write_file("shard/0.csv", create_columns(rows) if rows else "row,time,label\n")
+        shard.scan_directory()
+        shard.scan_directory()
+        assert list_reports(step) == [bool(rows)]
+    assert list_reports(8) == [False]
 
 
 def test_run_resumes_after_its_files_were_labelled_and_deleted(workspace, write_file):

@@ -4,6 +4,7 @@ import shutil
 from threading import Event
 
 import numpy as np
+import pyarrow as pa
 import pytest
 
 from tests.data.splits import (
@@ -138,6 +139,53 @@ def test_rewrite_of_numbered_rows_ends_the_validation(tmp_path, identity, change
     write_rows(tmp_path, "b.csv", rows + 1000)
     with open_worker(tmp_path, identity) as worker:
         assert (apply_change(worker, 20), worker.events) == (set(), ["validation_disabled"])
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+@pytest.mark.parametrize("change", ["none", "append", "new-file"])
+@pytest.mark.parametrize("suffix", ["csv", "parquet"])
+def test_corrected_label_of_numbered_rows_ends_the_validation(
+    tmp_path, suffix, change, is_restarted
+):
+    def correct_label():
+        rows = np.arange(9000 if change == "append" else 8000)
+        write_rows(tmp_path, f"a.{suffix}", rows, label=np.where(rows == 100, 1, rows % 2))
+        if change == "new-file":
+            write_rows(tmp_path, "b.csv", range(9000, 9100))
+
+    write_rows(tmp_path, f"a.{suffix}", range(8000))
+    with open_worker(tmp_path, "number") as worker:
+        assert apply_change(worker, 0)
+        if not is_restarted:
+            correct_label()
+            assert (apply_change(worker, 10), worker.events) == (set(), ["validation_disabled"])
+    if is_restarted:
+        correct_label()
+    with open_worker(tmp_path, "number") as worker:
+        assert not len(worker.split.validation_rows.labels)
+
+
+def test_label_that_is_corrected_during_a_restart_replaces_the_cached_one(tmp_path):
+    write_rows(tmp_path, "a.csv", rows := np.arange(3000))
+    for step_index in (0, 10):
+        with open_worker(tmp_path, "identifier", memory_bytes=8000) as worker:
+            worker.split.read_batch(step_index)
+            apply_change(worker, step_index)
+        write_rows(tmp_path, "a.csv", rows, label=np.where(rows < 1000, 1, rows % 2))
+    validation = worker.split.validation_rows
+    assert validation.labels.tolist() == [row < 1000 or row % 2 for row in list_rows(validation)]
+
+
+def test_rows_with_a_null_identifier_are_not_validated_after_a_rewrite(tmp_path):
+    def write_in_order(rows):
+        write_rows(tmp_path, "a.parquet", rows, txn_id=pa.array(rows, mask=rows % 3 == 0))
+
+    write_in_order(np.arange(3000))
+    with open_worker(tmp_path, "identifier") as worker:
+        trained = read_rows(worker.split, range(50))
+        write_in_order(np.arange(3000)[::-1])
+        validated = apply_change(worker, 50)
+    assert len(validated) > 150 and trained.isdisjoint(validated)
 
 
 def test_scan_selects_the_rows_before_training_uses_the_files(tmp_path, monkeypatch):

@@ -19,14 +19,12 @@ class Batch:
         labels: Shape (row_count,), 0 or 1. Empty when rows are read for prediction.
         weights: Each row's factor in the mean loss. None without `data.weight_column`.
         is_withheld: Whether each row is for validation. None in the batches that a model receives.
-        times: The values of `data.time_column`. None in the batches that a model receives.
     """
 
     numeric: NDArray[np.float32]
     categorical: NDArray[np.int32]
     labels: NDArray[np.float32]
     is_withheld: NDArray[np.bool_] | None = None
-    times: NDArray[np.float64] | None = None
     weights: NDArray[np.float32] | None = None
 
 

@@ -51,6 +51,7 @@ class ColumnSelection:
     Attributes:
         required: Columns that every file must have. They also identify a CSV file's header.
         is_optional: Selects further columns.
+        expected: Optional columns that identify a header as the required ones do.
         is_verbatim: Keep blank CSV rows between others, and leading zeros of partition values.
         has_later_file: With `is_verbatim`, keep the blank rows at the end of a CSV file too.
         is_header_only: Read no CSV rows, and check the header also if no row follows it.
@@ -59,6 +60,7 @@ class ColumnSelection:
 
     required: Collection[str]
     is_optional: Callable[[str], bool] = lambda name: False
+    expected: Collection[str] = ()
     is_verbatim: bool = False
     has_later_file: bool = False
     is_header_only: bool = False

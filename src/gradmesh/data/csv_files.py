@@ -166,7 +166,7 @@ def _find_header(file: DataFile, selection: ColumnSelection) -> _Header | None:
         return None
 
     def count_matches(header: _Header) -> int:
-        return len(set(map(normalize_name, header.names)).intersection(required))
+        return len(set(map(normalize_name, header.names)) & {*required, *selection.expected})
 
     # A title line can equal a column name, but it has fewer fields than the header.
     header = max(candidates, key=lambda item: (count_matches(item), sum(map(bool, item.names))))

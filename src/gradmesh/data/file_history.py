@@ -1,19 +1,25 @@
 """The durable record of which files a directory shard consists of at each step."""
 
 import math
+from collections import defaultdict
+from collections.abc import Callable
 from contextlib import suppress
-from itertools import takewhile
 from pathlib import Path
 from typing import Literal
 
 import msgspec
 from msgspec import Struct
+from msgspec.structs import replace
 
 from gradmesh.data.data_file import DataFile
 from gradmesh.data.shards import list_data_files
+from gradmesh.data.tables.snapshot import TableEntry
 from gradmesh.errors import GradmeshError, InputError, ReadError
-from gradmesh.paths import read_file
+from gradmesh.paths import read_file, suppress_absence
 from gradmesh.storage.files import write_atomically
+
+# One gradient can span several changes, and reports whether any of them has removed rows.
+_MIN_RETAINED_CHANGE_COUNT = 8
 
 
 class FileVersion(Struct, frozen=True, array_like=True, omit_defaults=True, gc=False):
@@ -42,117 +48,179 @@ class _Change(Struct, frozen=True):
     removed: FileSet
     # By the name of each added version. Releases before 0.5.0 stored none.
     tail_digests: dict[str, int] = {}
+    # The names of the removed versions whose rows an added one begins with.
+    extended: frozenset[str] = frozenset()
+
+
+class _Table(Struct, frozen=True):
+    """`entries` are by file name, and omit their common `schema`."""
+
+    schema: bytes
+    entries: dict[str, TableEntry]
 
 
 class _HistoryFile(Struct, kw_only=True):
     format_version: Literal[1] = 1
     changes: list[_Change]
+    # For the latest files, because the current version of a table may be a rejected one.
+    tables: list[_Table] = []
 
 
-def list_file_versions(shard: Path) -> FileListing:
-    """Return the current files of the directory `shard`."""
+def list_file_versions(
+    shard: Path, visit_file: Callable[[DataFile, bool], None] = lambda *_: None
+) -> FileListing:
+    """Return the current files of the directory `shard`.
+
+    Args:
+        visit_file: Called with each listed file, and whether it exists.
+    """
     listing = {}
     for file in list_data_files(shard):
         if version := read_file_version(file):
-            listing[version] = msgspec.structs.replace(file, byte_count=version.size)
+            listing[version] = replace(file, byte_count=version.size)
         elif file.table_entry:
             raise InputError(
                 f"{file}: the table's log lists this file, but it is missing; copy the whole "
                 "table again"
             )
+        visit_file(file, version is not None)
     return listing
 
 
 def read_file_version(file: DataFile) -> FileVersion | None:
     """Return None if `file` no longer exists."""
     try:
-        status = file.path.stat()
-    except FileNotFoundError:
-        return None
+        with suppress_absence():
+            status = file.path.stat()
+            digest = file.compute_table_digest()
+            return FileVersion(file.name, status.st_size, status.st_mtime_ns, digest)
     except OSError as error:
         raise ReadError(f"{file}: {error.strerror}; check its file system", error) from None
-    return FileVersion(file.name, status.st_size, status.st_mtime_ns, file.compute_table_digest())
+    return None
 
 
 class FileHistory:
-    """A change is durable before a step uses it, so a restart repeats the same file sets."""
+    """A change is durable before a step uses it, so a restart repeats the same file sets.
 
-    def __init__(self, path: Path) -> None:
+    Args:
+        replay_step_count: The history is exact from this many steps before its latest change on.
+            Earlier changes are merged into the first one.
+    """
+
+    def __init__(self, path: Path, replay_step_count: int = 0) -> None:
         self._path = path
-        self._changes: list[_Change] = []
+        self._replay_step_count = replay_step_count
+        self._stored = _HistoryFile(changes=[])
         # A damaged history counts as a lost one, so the worker uses all current files.
         with suppress(FileNotFoundError, ValueError):
-            self._changes = msgspec.json.decode(read_file(path), type=_HistoryFile).changes
+            self._stored = msgspec.json.decode(read_file(path), type=_HistoryFile)
 
     @property
     def is_empty(self) -> bool:
-        return not self._changes
+        return not self._stored.changes
 
     @property
     def last_change_step_index(self) -> int:
-        return self._changes[-1].step_index if self._changes else 0
+        return 0 if self.is_empty else self._stored.changes[-1].step_index
 
     def get_files(self, step_index: float = math.inf) -> FileSet:
-        files: set[FileVersion] = set()
-        for change in self._changes:
-            if change.step_index <= step_index:
-                files -= change.removed
-                files |= change.added
-        return frozenset(files)
+        changes = [change for change in self._stored.changes if change.step_index <= step_index]
+        return _merge_changes(changes).added
 
     def get_tail_digests(self) -> TailDigests:
         return {
             version: change.tail_digests.get(version.name, 0)
-            for change in self._changes
+            for change in self._stored.changes
             for version in change.added
         }
 
+    def get_table_entries(self) -> dict[str, TableEntry]:
+        """Return what the logs of tables recorded for the latest files, by file name."""
+        return {
+            name: replace(entry, schema=table.schema)
+            for table in self._stored.tables
+            for name, entry in table.entries.items()
+        }
+
     def has_removed_files(self, steps: range) -> bool:
-        """Return whether one of `steps` lacks a file of the step before. A file may have grown."""
-        for change in takewhile(lambda c: c.step_index >= steps.start, reversed(self._changes)):
-            sizes = {version.name: version.size for version in change.added}
-            if change.step_index in steps and any(
-                sizes.get(v.name, 0) < v.size for v in change.removed
-            ):
-                return True
-        return False
+        """Return whether one of `steps` lacks rows of the step before."""
+        return any(
+            version.name not in change.extended
+            for change in self._list_changes(steps)
+            for version in change.removed
+        )
 
     def has_changed(self, steps: range) -> bool:
         """Return whether one of `steps` has other files than the step before."""
-        changes = takewhile(lambda c: c.step_index >= max(steps.start, 1), reversed(self._changes))
-        return any(c.step_index in steps and bool(c.added or c.removed) for c in changes)
+        return any(change.added or change.removed for change in self._list_changes(steps))
 
     def find_unchanged_steps(self, step_index: int) -> range:
         """Return the steps around `step_index` that have the same files."""
-        starts = [change.step_index for change in self._changes]
+        starts = [change.step_index for change in self._stored.changes]
         return range(
             max((start for start in starts if start <= step_index), default=0),
             min((start for start in starts if start > step_index), default=2**63 - 1),
         )
 
-    def record_files(self, step_index: int, files: FileSet, tail_digests: TailDigests) -> None:
-        """Make `files` the set of `step_index` and of every later step."""
+    def record_files(
+        self, step_index: int, files: FileListing, tail_digests: TailDigests, prefixes: FileSet
+    ) -> None:
+        """Make `files` the set of `step_index` and of every later step.
+
+        Args:
+            prefixes: Earlier versions with whose rows the file of the same name still begins.
+        """
         previous = self.get_files(step_index - 1)
-        changes = [change for change in self._changes if change.step_index < step_index]
-        digests = {version.name: tail_digests.get(version, 0) for version in files - previous}
-        changes.append(_Change(step_index, files - previous, previous - files, digests))
-        self._save_changes(changes)
+        added, removed = frozenset(files) - previous, previous.difference(files)
+        digests = {version.name: tail_digests.get(version, 0) for version in added}
+        extended = frozenset(version.name for version in removed & prefixes)
+        changes = [change for change in self._stored.changes if change.step_index < step_index]
+        first_step_index = step_index - self._replay_step_count
+        old_count = sum(change.step_index < first_step_index for change in changes)
+        if (count := min(old_count, len(changes) - _MIN_RETAINED_CHANGE_COUNT)) > 1:
+            changes[:count] = [_merge_changes(changes[:count])]
+        self._save_changes(
+            [*changes, _Change(step_index, added, removed, digests, extended)], files
+        )
 
-    def add_tail_digests(self, tail_digests: TailDigests) -> None:
-        """Store those of `tail_digests` that the recorded versions lack."""
+    def complete_records(self, files: FileListing, tail_digests: TailDigests) -> None:
+        """Store the digests and the table entries of `files` that an earlier release omitted."""
         changes = []
-        for change in self._changes:
-            digests = {v.name: tail_digests[v] for v in change.added if tail_digests.get(v)}
-            digests |= {name: digest for name, digest in change.tail_digests.items() if digest}
-            changes.append(msgspec.structs.replace(change, tail_digests=digests))
-        if changes != self._changes:
-            self._save_changes(changes)
+        for change in self._stored.changes:
+            digests = {v.name: tail_digests.get(v, 0) for v in change.added if v in files}
+            known_digests = {name: digest for name, digest in change.tail_digests.items() if digest}
+            changes.append(replace(change, tail_digests=digests | known_digests))
+        self._save_changes(changes, files if files.keys() == self.get_files() else None)
 
-    def _save_changes(self, changes: list[_Change]) -> None:
+    def _list_changes(self, steps: range) -> list[_Change]:
+        return [c for c in self._stored.changes if c.step_index and c.step_index in steps]
+
+    def _save_changes(self, changes: list[_Change], latest_files: FileListing | None) -> None:
+        tables = self._stored.tables if latest_files is None else _list_tables(latest_files)
+        if (stored := _HistoryFile(changes=changes, tables=tables)) == self._stored:
+            return
         try:
-            write_atomically(self._path, msgspec.json.encode(_HistoryFile(changes=changes)))
+            write_atomically(self._path, msgspec.json.encode(stored))
         except OSError as error:
             raise GradmeshError(
                 f"{self._path}: {error.strerror}; check the disk and its free space"
             ) from error
-        self._changes = changes
+        self._stored = stored
+
+
+def _merge_changes(changes: list[_Change]) -> _Change:
+    """Return one change at step 0, which adds the files that remain after `changes`."""
+    digests: TailDigests = {}
+    for change in changes:
+        for version in change.removed:
+            digests.pop(version, None)
+        digests.update((v, change.tail_digests.get(v.name, 0)) for v in change.added)
+    return _Change(0, frozenset(digests), frozenset(), {v.name: d for v, d in digests.items()})
+
+
+def _list_tables(files: FileListing) -> list[_Table]:
+    tables = defaultdict[bytes, dict[str, TableEntry]](dict)
+    for file in files.values():
+        if entry := file.table_entry:
+            tables[entry.schema][file.name] = replace(entry, schema=b"")
+    return [_Table(schema, tables[schema]) for schema in sorted(tables)]

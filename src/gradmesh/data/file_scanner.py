@@ -2,13 +2,13 @@
 
 import copy
 import math
+import os
 import re
 from collections import defaultdict
 from collections.abc import Callable, Iterator
 from concurrent.futures import CancelledError
 from contextlib import contextmanager
 from pathlib import Path
-from threading import Event
 from typing import NamedTuple
 
 import xxhash
@@ -17,7 +17,6 @@ from msgspec.structs import replace
 from gradmesh.data.config import DataConfig
 from gradmesh.data.csv_files import get_codec, is_blank, open_decompressed
 from gradmesh.data.data_file import DataFile
-from gradmesh.data.encoding import FeatureEncoding
 from gradmesh.data.file_history import (
     FileListing,
     FileSet,
@@ -27,14 +26,19 @@ from gradmesh.data.file_history import (
     read_file_version,
 )
 from gradmesh.data.files import is_parquet, translate_read_errors
-from gradmesh.data.reader import check_columns, encode_file
-from gradmesh.errors import InputError, ReadError, is_io_error, translate_os_errors
+from gradmesh.data.reader import check_columns
+from gradmesh.data.sampler import SourceReader
+from gradmesh.data.tables.snapshot import TableEntry
+from gradmesh.data.time_window import list_sources_since
+from gradmesh.errors import GradmeshError, InputError, ReadError, is_io_error, translate_os_errors
 from gradmesh.paths import read_range, suppress_absence
 
 _TAIL_BYTES = 4096
 _BLOCK_BYTES = 1 << 20
-# A file that is rewritten with other first rows delays other changes for this many scans.
+# A file that is being rewritten delays other changes for this many scans.
 _MAX_REWRITE_SCAN_COUNT = 10
+# After an invalid file, `drop_invalid_files` validates this many bytes of valid files.
+_MAX_SEARCHED_BYTES = 256 << 20
 _DELAY_CONSEQUENCE = (
     "other changes to the shard take effect once it is valid and unchanged, or deleted"
 )
@@ -45,7 +49,6 @@ class _Identity(NamedTuple):
 
     inode: int
     tail_digest: int
-    head_digest: int = 0
 
 
 class FileScanner:
@@ -58,44 +61,52 @@ class FileScanner:
     because a part of a commit would omit or repeat rows.
 
     Args:
+        reader: Decides which rows are valid. Its `cancellation` ends a validation early.
         report_rejection: Called once for each invalid version, with a message without row values.
-        cancellation: Ends a validation early.
+
+    Attributes:
+        is_delayed: Whether the latest scan has postponed a change, without trying it.
     """
 
     def __init__(
-        self,
-        shard: Path,
-        encoding: FeatureEncoding,
-        config: DataConfig | None,
-        report_rejection: Callable[[str], None],
-        cancellation: Event,
+        self, shard: Path, reader: SourceReader, report_rejection: Callable[[str], None]
     ) -> None:
         self._shard = shard
-        self._encoding = encoding
-        self._config = config
+        self._reader = reader
         self._report_rejection = report_rejection
-        self._cancellation = cancellation
+        self._window_start = -math.inf
         self._previous_files: FileSet = frozenset()
-        self._is_delayed = False
+        self.is_delayed = False
         self._verdicts: dict[FileVersion, InputError | None] = {}
+        # The rejected versions that are validated again, because the window has changed.
+        self._outdated_verdicts: set[FileVersion] = set()
+        self._dangling_links: dict[str, str] = {}
         self._identities: dict[FileVersion, _Identity] = {}
         # By file name: the number of consecutive scans that found a rewrite still changing.
         self._rewrite_scan_counts: dict[str, int] = {}
 
+    def update_window(self, config: DataConfig | None, start: float) -> None:
+        """Validate the rows from the time `start` on, with the label delay of `config`."""
+        if (config, start) != (self._reader.config, self._window_start):
+            self._reader, self._window_start = self._reader._replace(config=config), start
+            self._outdated_verdicts = {v for v, error in self._verdicts.copy().items() if error}
+
     def list_files(self, accepted_files: FileSet = frozenset()) -> FileListing:
         """Return the current files, valid or not."""
-        files = list_file_versions(self._shard)
-        identities = {}
-        for version in accepted_files.union(files):
-            try:
-                identities[version] = self._identities.get(version) or _read_identity(
-                    self._shard / version.name, version.size
+        links = {}
+
+        def visit_file(file: DataFile, exists: bool) -> None:
+            self._check_cancellation()
+            if not exists and os.path.islink(file.path):
+                links[file.name] = message = (
+                    f"{file}: the target of the link is missing; restore it, or delete the link"
                 )
-            except ReadError:
-                # The validation of a new file reports the error, and the next scan retries.
-                if version in accepted_files:
-                    raise
-        self._identities = identities
+                if file.name not in self._dangling_links:
+                    self._report_rejection(f"{message}.")
+
+        files = list_file_versions(self._shard, visit_file)
+        self._dangling_links = links
+        self._update_identities(accepted_files, files)
         return files
 
     def scan_files(self, accepted_files: FileSet) -> FileListing | None:
@@ -107,9 +118,14 @@ class FileScanner:
         files = self.list_files(accepted_files)
         # `restore_files` may replace the attribute on another thread.
         identities = defaultdict(lambda: _Identity(0, 0), self._identities)
-        was_delayed, self._is_delayed = self._is_delayed, False
+        was_delayed, self.is_delayed = self.is_delayed, False
         previous_files, self._previous_files = self._previous_files, frozenset(files)
-        self._verdicts = {v: error for v, error in self._verdicts.copy().items() if v in files}
+        self._verdicts = {
+            v: error
+            for v, error in self._verdicts.copy().items()
+            if v in files or v in accepted_files
+        }
+        accepted_files = frozenset(v for v in accepted_files if not self._verdicts.get(v))
         accepted = {version.name: version for version in accepted_files}
         new_files = files.keys() - accepted_files
         # A rotation has moved the rows of a shorter file, so that file may be empty.
@@ -129,8 +145,6 @@ class FileScanner:
         self._rewrite_scan_counts = {
             version.name: self._rewrite_scan_counts.get(version.name, 0) + 1
             for version in skipped_files - previous_files
-            if (old := accepted.get(version.name))
-            and _is_csv_with_other_head(files[version], old.size, identities[old])
         }
         if any(version.table_digest for version in skipped_files):
             return None
@@ -142,7 +156,7 @@ class FileScanner:
             (previous_names or accepted.keys()) - names
         ) & accepted.keys() and skipped_files - previous_files
         if is_compaction and not was_delayed:
-            self._is_delayed = True
+            self.is_delayed = True
             return None
 
         added = [files[version] for version in new_files - skipped_files]
@@ -158,15 +172,18 @@ class FileScanner:
                 with _suppress_content_errors():
                     self._check_file(file, None)
                     files[version] = file
+            elif identities[old].inode != identities[version].inode or self._verdicts.get(version):
+                # A file that is replaced by a rename is complete at once.
+                if self._is_valid(version, file, replaced.get(version)):
+                    files[version] = file
+                else:
+                    files[old] = replace(file, byte_count=old.size, is_overwritten=True)
             elif self._rewrite_scan_counts.get(version.name, 0) > _MAX_REWRITE_SCAN_COUNT:
                 files[old] = replace(file, byte_count=old.size, is_overwritten=True)
-            elif identities[old].inode != identities[version].inode:
-                self._check_file(file, replaced.get(version))
-                files[version] = file
             else:
                 raise InputError(
-                    f"{file}: the file was overwritten, and is invalid or still changing; "
-                    f"{_DELAY_CONSEQUENCE}"
+                    f"{file}: the file is being overwritten; other changes to the shard wait for "
+                    f"it, for up to {_MAX_REWRITE_SCAN_COUNT} scans"
                 )
         missing = {old: identities[old] for old in accepted_files - files.keys()}
         for error in map(self._verdicts.get, skipped) if missing else ():
@@ -189,13 +206,38 @@ class FileScanner:
         """Return those of `versions` that the shard still has, possibly as a prefix of a file."""
         return self._match_files(list_file_versions(self._shard), versions, tail_digests)
 
-    def restore_files(self, accepted_files: FileSet, tail_digests: TailDigests) -> FileListing:
+    def find_prefixes(self, files: FileListing, tail_digests: TailDigests) -> FileSet:
+        """Return the keys of `tail_digests` that the file of the same name still begins with."""
+        versions = {version.name: version for version in files}
+        return frozenset(
+            old
+            for old, digest in tail_digests.items()
+            if (new := versions.get(old.name))
+            and old not in files
+            and (new.size >= old.size and new.table_digest == old.table_digest)
+            and _begins_with(files[new], old.size, _Identity(0, digest))
+        )
+
+    def restore_files(
+        self, accepted_files: FileSet, tail_digests: TailDigests, entries: dict[str, TableEntry]
+    ) -> FileListing:
         """Return `accepted_files` to load again, with replacements for those that are gone.
 
+        Args:
+            entries: Those of the accepted files of tables. They apply while all these files exist.
+
         Raises:
-            InputError: An accepted file was overwritten by, or compressed into, an invalid one.
+            InputError: No file is valid, or an I/O error hides which are.
         """
+        table_files = (DataFile(self._shard, *item) for item in entries.items())
+        existing = {version: file for file in table_files if (version := read_file_version(file))}
+        recorded = self._match_files(existing, accepted_files, tail_digests)
+        if recorded and recorded.keys() == accepted_files:
+            self._update_identities(accepted_files, recorded)
+            return recorded
         files = self.list_files(accepted_files)
+        if recorded and len(recorded) == len(entries):
+            files = {v: file for v, file in files.items() if not file.table_entry} | recorded
         accepted = {version.name: version for version in accepted_files}
         restored = self._match_files(files, accepted_files, tail_digests)
         if len(restored) == len(accepted):
@@ -204,8 +246,7 @@ class FileScanner:
         new_files = {version: file for version, file in files.items() if version.name not in names}
         # A compaction or rotation may have moved the missing rows into any of the new files.
         problem = InputError(f"{self._shard} has no valid file; check that it is mounted")
-        errors: dict[FileVersion, InputError] = {}
-        rejections: dict[FileVersion, InputError] = {}
+        skipped: FileListing = {}
         for version, file in new_files.items():
             try:
                 if not file.table_entry:
@@ -215,30 +256,18 @@ class FileScanner:
                 if is_io_error(error):
                     raise
                 if version.name in accepted:
-                    if isinstance(error, ReadError):
-                        raise
-                    errors[accepted[version.name]] = error
+                    self._reject_file(version, file, error)
                 if not isinstance(error, ReadError):
-                    rejections[version] = error
+                    skipped[version] = file
                 problem = error
         valid_files = [file for version, file in new_files.items() if version in restored]
-        skipped = {version: new_files[version] for version in rejections}
         candidates = [*valid_files, *skipped.values()] if skipped else []
         missing = {
             old: _Identity(0, tail_digests.get(old) or self._infer_tail_digest(old, candidates))
             for old in accepted_files - restored.keys()
         }
         for _, version in self._keep_rotated_rows(restored, missing, valid_files, skipped):
-            raise rejections[version]
-        added = {
-            version: file for version, file in restored.items() if version not in accepted_files
-        }
-        for old, old_error in errors.items():
-            if not any(
-                new.name == old.name or self._is_rotation(file, old, tail_digests.get(old, 0))
-                for new, file in added.items()
-            ):
-                raise old_error
+            self._is_valid(version, skipped[version], None)
         if not restored:
             raise problem
         return restored
@@ -257,31 +286,62 @@ class FileScanner:
         """Return `files` without the invalid ones, after reading them has raised `error`.
 
         A start takes files without validation, because a shard can have terabytes. So only the file
-        that `error` names is validated, with the newer ones, which may have the same fault.
+        that `error` names is validated, with the next newer ones, which may have the same fault.
 
         Raises:
             InputError: `error`, if no file or every file is invalid.
         """
-        message = str(error)
-        named_times = (v.modified_ns for v, file in files.items() if str(file) in message)
-        min_modified_ns, valid_files = min(named_times, default=-math.inf), dict(files)
-        for version, file in files.items():
-            if version.modified_ns < min_modified_ns:
+        valid_files, searched_bytes, min_modified_ns = dict(files), 0, -math.inf
+        if named := self.reject_named_file(files, error):
+            del valid_files[named]
+            min_modified_ns = named.modified_ns
+        for version in sorted(valid_files, key=lambda version: version.modified_ns):
+            if version.modified_ns < min_modified_ns or searched_bytes > _MAX_SEARCHED_BYTES:
                 continue
-            try:
-                self._check_rows(file)
-            except InputError as rejection:
-                if is_io_error(rejection):
-                    raise
-                self._reject_file(version, file, rejection)
-                del valid_files[version]
+            if rejection := self._find_content_error(files[version]):
+                self._reject_file(version, valid_files.pop(version), rejection)
+            else:
+                searched_bytes += version.size
         if len(valid_files) in (0, len(files)):
             raise error
         return valid_files
 
+    def reject_named_file(self, files: FileListing, error: InputError) -> FileVersion | None:
+        """Reject and return the one of `files` for which a sampler has raised `error`, if any."""
+        for version, file in files.items():
+            if str(error).startswith(f"{file}: "):
+                # A sampler can read parts of a file, and then numbers their rows differently.
+                self._reject_file(version, file, self._find_content_error(file) or error)
+                return version
+        return None
+
     def list_rejections(self) -> list[str]:
         """Return the message for each invalid file of the latest listing."""
-        return sorted(str(error) for error in self._verdicts.copy().values() if error)
+        messages = [str(error) for error in self._verdicts.copy().values() if error]
+        return sorted([*messages, *self._dangling_links.values()])
+
+    def _update_identities(self, accepted_files: FileSet, files: FileListing) -> None:
+        identities = {}
+        for version in accepted_files.union(files):
+            self._check_cancellation()
+            try:
+                identities[version] = self._identities.get(version) or _read_identity(
+                    self._shard / version.name, version.size
+                )
+            except ReadError as error:
+                # A read of the file's rows reports the error, and the next scan retries.
+                if is_io_error(error) and version not in files:
+                    raise
+        self._identities = identities
+
+    def _find_content_error(self, file: DataFile) -> InputError | None:
+        try:
+            self._check_rows(file)
+        except InputError as error:
+            if is_io_error(error):
+                raise
+            return error
+        return None
 
     def _match_files(
         self, files: FileListing, accepted_files: FileSet, tail_digests: TailDigests
@@ -290,24 +350,19 @@ class FileScanner:
         restored: FileListing = {}
         for version, file in files.items():
             old = accepted.get(version.name)
+            if old is None or old.table_digest != version.table_digest:
+                continue
             # A copy of a shard has other modification times. A scan validates it again.
-            if (
-                old
-                and old.table_digest == version.table_digest
-                and tail_digests.get(old, 0) in (0, _read_identity(file.path, old.size).tail_digest)
-                and (
-                    old.size == version.size or self._has_valid_prefix(file, version.size, old.size)
-                )
-            ):
-                restored[old] = replace(file, byte_count=old.size)
+            with _suppress_content_errors():
+                if old == version or (
+                    tail_digests.get(old, 0) in (0, _read_identity(file.path, old.size).tail_digest)
+                    and (
+                        old.size == version.size
+                        or self._has_valid_prefix(file, version.size, old.size)
+                    )
+                ):
+                    restored[old] = replace(file, byte_count=old.size)
         return restored
-
-    def _is_rotation(self, file: DataFile, old: FileVersion, tail_digest: int) -> bool:
-        """Without `tail_digest`, it suffices that `file` begins with `old.size` bytes of rows."""
-        if tail_digest:
-            return _begins_with(file, old.size, _Identity(0, tail_digest))
-        has_prefix = self._has_valid_prefix(file, file.byte_count or 0, old.size)
-        return has_prefix or _read_decompressed_tail(file, old.size).endswith((b"\n", b"\r"))
 
     def _infer_tail_digest(self, old: FileVersion, candidates: list[DataFile]) -> int:
         """Return the digest that releases before 0.5.0 did not store, or 0 if `old` was deleted.
@@ -354,10 +409,12 @@ class FileScanner:
         return compressed
 
     def _is_valid(self, version: FileVersion, file: DataFile, accepted: FileVersion | None) -> bool:
-        if version not in self._verdicts or isinstance(self._verdicts[version], ReadError):
+        is_known = version in self._verdicts and version not in self._outdated_verdicts
+        if not is_known or isinstance(self._verdicts[version], ReadError):
             try:
                 self._check_file(file, accepted)
                 self._verdicts[version] = None
+                self._outdated_verdicts.discard(version)
             except InputError as error:
                 self._reject_file(version, file, error)
         return self._verdicts[version] is None and version == read_file_version(file)
@@ -367,6 +424,7 @@ class FileScanner:
             self._report_rejection(f"{error}. {_describe_consequence(file, error)}.")
         # The traceback would retain the file's rows.
         self._verdicts[version] = copy.copy(error)
+        self._outdated_verdicts.discard(version)
 
     def _check_file(self, file: DataFile, accepted: FileVersion | None) -> None:
         """A file with the size of its `accepted` version is not truncated, however it ends."""
@@ -382,7 +440,7 @@ class FileScanner:
                 "copy it again, or add the line break"
             )
         if accepted and accepted.size != size:
-            check_columns(file, self._encoding, self._config)
+            check_columns(file, self._reader.encoding, self._reader.config)
         self._check_rows(file)
 
     def _has_valid_prefix(self, file: DataFile, size: int, prefix_size: int) -> bool:
@@ -400,9 +458,21 @@ class FileScanner:
         return False
 
     def _check_rows(self, file: DataFile) -> None:
-        for _ in encode_file(file, self._encoding, self._config):
-            if self._cancellation.is_set():
-                raise CancelledError
+        try:
+            for source in list_sources_since(file, self._reader.config, self._window_start):
+                for _ in self._reader.encode_source(source):
+                    pass
+        except (GradmeshError, CancelledError, MemoryError):
+            raise
+        except Exception as error:
+            # The library's message can quote row values.
+            raise ReadError(
+                f"{file}: reading it raised {type(error).__name__}; export it again"
+            ) from None
+
+    def _check_cancellation(self) -> None:
+        if self._reader.cancellation.is_set():
+            raise CancelledError
 
 
 @contextmanager
@@ -437,12 +507,6 @@ def _has_line_break(file: DataFile, start: int, stop: int) -> bool:
     return b"\n" in content or b"\r" in content
 
 
-def _is_csv_with_other_head(file: DataFile, size: int, identity: _Identity) -> bool:
-    """A repeated export begins with the bytes of `identity` again, and a truncated log does not."""
-    has_other_head = _read_identity(file.path, size).head_digest != identity.head_digest
-    return has_other_head and not (get_codec(file) or is_parquet(file.path))
-
-
 def _begins_with(file: DataFile, size: int, identity: _Identity) -> bool:
     """Return whether `file` has the `size` bytes of `identity` first, possibly compressed."""
     with _suppress_content_errors():
@@ -455,9 +519,8 @@ def _begins_with(file: DataFile, size: int, identity: _Identity) -> bool:
 
 def _read_identity(path: Path, size: int) -> _Identity:
     with translate_os_errors(path), suppress_absence():
-        count = min(size, _TAIL_BYTES)
-        blocks = (read_range(path, offset, offset + count) for offset in (size - count, 0))
-        return _Identity(path.stat().st_ino, *map(xxhash.xxh3_64_intdigest, blocks))
+        tail = read_range(path, max(size - _TAIL_BYTES, 0), size)
+        return _Identity(path.stat().st_ino, xxhash.xxh3_64_intdigest(tail))
     return _Identity(0, 0)
 
 

@@ -9,13 +9,16 @@ the sets of earlier steps after a restore, and if one of them cannot be loaded e
 """
 
 import logging
+import math
 import shutil
+import time
 from collections.abc import Callable
 from concurrent.futures import CancelledError
-from contextlib import suppress
+from contextlib import ExitStack, suppress
+from dataclasses import dataclass
 from pathlib import Path
-from threading import Event, Lock, Thread
-from typing import NamedTuple, TypeVar
+from threading import Lock, Thread
+from typing import TypeVar
 
 import xxhash
 from msgspec.structs import replace
@@ -25,10 +28,14 @@ from gradmesh.data.config import DataConfig
 from gradmesh.data.encoding import FeatureEncoding
 from gradmesh.data.file_history import FileHistory, FileListing, FileSet, list_file_versions
 from gradmesh.data.file_scanner import FileScanner
-from gradmesh.data.rejected_files import read_rejected_files, write_rejected_files
-from gradmesh.data.sampler import ShardSampler
+from gradmesh.data.rejected_files import RejectedFiles, read_rejected_files, write_rejected_files
+from gradmesh.data.row_roles import RowRoles
+from gradmesh.data.sampler import ShardSampler, SourceReader
+from gradmesh.data.scan_progress import STALL_TIMEOUT_SECONDS, PolledEvent, is_stalled
 from gradmesh.data.shards import compute_sort_key
+from gradmesh.data.time_window import find_window
 from gradmesh.errors import GradmeshError, InputError, is_io_error
+from gradmesh.objects import find_object
 from gradmesh.paths import is_directory
 
 _HISTORY_FILE_NAME = "shard-files.json"
@@ -45,10 +52,18 @@ def has_trained_file(path: Path, state_directory: Path) -> bool:
     return is_directory(path) and not files.isdisjoint(list_file_versions(path))
 
 
-class _Selection(NamedTuple):
-    files: FileSet
+@dataclass(frozen=True, eq=False)
+class _Selection:
+    """`prefixes` are the recorded versions that `listing` has replaced by longer ones."""
+
+    listing: FileListing
+    prefixes: FileSet
     sampler: ShardSampler
     cache_directory: Path
+
+    @property
+    def files(self) -> FileSet:
+        return frozenset(self.listing)
 
 
 class GrowingShard:
@@ -62,9 +77,10 @@ class GrowingShard:
         replay_step_count: The number of steps from the first `read_batch` on that an earlier
             process may have read. No scan changes their files. A step that precedes the
             latest change by more than this number indicates a restore.
+        roles: Those that `create_sampler` has, because they determine which columns a file needs.
 
     Attributes:
-        rejected_files: The files that are not trained on, or the lasting failure of the scans.
+        has_history: Whether an earlier process has recorded its files.
         prepare_sampler: A scan calls it with the sampler of changed files, before training does.
     """
 
@@ -78,17 +94,20 @@ class GrowingShard:
         write_event: EventWriter,
         replay_step_count: int = 0,
         config: DataConfig | None = None,
+        roles: RowRoles | None = None,
     ) -> None:
-        self._path = path
+        self._path = path = find_object(path) or path
         self._create_sampler = create_sampler
         self._config = config
         self._cache_directory = cache_directory
         self._write_event = write_event
-        self._history = FileHistory(state_directory / _HISTORY_FILE_NAME)
+        self._history = FileHistory(state_directory / _HISTORY_FILE_NAME, replay_step_count)
+        self.has_history = not self._history.is_empty
         self._replay_step_count = replay_step_count
         self._replay_steps: range | None = None
-        self._closed = Event()
-        self._scanner = FileScanner(path, encoding, config, self._report_rejection, self._closed)
+        self._closed = PolledEvent()
+        reader = SourceReader(encoding, roles, config, self._closed)
+        self._scanner = FileScanner(path, reader, self._report_rejection)
         # Held while a selection loads or is replaced, which includes all changes to the cache.
         self._lock = Lock()
         self._thread: Thread | None = None
@@ -98,10 +117,13 @@ class GrowingShard:
         self._selected_steps = range(0)
         self._step_index = 0
         self._scan_problem = ""
-        self._scan_count = 0
+        self._scan_count = self._failed_scan_count = 0
+        # The cancellations that the scan in progress polls.
+        self._scan_events: list[PolledEvent] = []
+        self._is_stall_reported = False
         self._state_directory = state_directory
-        self.rejected_files = read_rejected_files(state_directory)
-        self._cancellation = Event()
+        self._rejected_files = read_rejected_files(state_directory)
+        self._cancellation = PolledEvent()
         self.prepare_sampler: Callable[[ShardSampler], None] = lambda _: None
 
     @property
@@ -109,13 +131,31 @@ class GrowingShard:
         """The number of rows that the latest batch was drawn from."""
         return self._selection.sampler.row_count if self._selection else 0
 
+    @property
+    def rejected_files(self) -> RejectedFiles:
+        """The files that are not trained on, and a lasting failure of the scans.
+
+        A blocked scan cannot report itself, so this writes the event for it.
+        """
+        if not is_stalled(self._scan_events):
+            self._is_stall_reported = False
+            return self._rejected_files
+        problem = _escape_text(
+            f"{self._path}: a scan has made no progress for {STALL_TIMEOUT_SECONDS:g} s; check "
+            "the shard's file system, object store or catalog"
+        )
+        if not self._is_stall_reported:
+            self._is_stall_reported = True
+            self._report_scan_failure(problem)
+        return problem, *self._rejected_files
+
     def get_latest_sampler(self) -> ShardSampler:
         """Return the sampler of the latest file set, even while a step repeats earlier files."""
         assert self._latest_selection is not None
         return self._latest_selection.sampler
 
     def update_config(self, config: DataConfig) -> None:
-        """Apply another window or label delay from the next `read_batch` on."""
+        """Apply another window or label delay from the next `read_batch` and the next scan on."""
         self._config = config
 
     def has_removed_files(self, steps: range) -> bool:
@@ -123,6 +163,11 @@ class GrowingShard:
         if self._config and self._config.window is not None:
             return self._history.has_changed(steps)
         return self._history.has_removed_files(steps)
+
+    def has_recently_removed_files(self) -> bool:
+        """As `has_removed_files`, for the latest step and those that may be replayed before it."""
+        stop = self._step_index + 1
+        return self.has_removed_files(range(stop - self._replay_step_count - 1, stop))
 
     def read_batch(self, step_index: int) -> Batch:
         self._step_index = step_index
@@ -167,28 +212,28 @@ class GrowingShard:
         """Prepare a changed file set, which the next `read_batch` starts to use."""
         if self._next_selection is not None:
             return
-        accepted_files = self._history.get_files()
         self._scan_count += 1
+        self._closed.polled_at = time.monotonic()
+        self._scan_events = [self._closed]
         try:
-            files = self._scanner.scan_files(accepted_files)
-            if files == {}:
-                raise GradmeshError(f"{self._path} has no valid file; check that it is mounted")
-            with self._lock:
-                if files and accepted_files == self._history.get_files():
-                    self._next_selection = self._load_files(files, is_scan=True)
-            self._scan_problem = ""
-            # The first scan validates no file, so the record of the previous process still holds.
-            if self._scan_count > 1:
-                self._update_rejected_files()
+            self._prepare_next_selection()
+            if not self._scanner.is_delayed:
+                self._scan_problem, self._failed_scan_count = "", 0
         except CancelledError:
-            pass
-        except GradmeshError as error:
-            if self._scan_problem != str(error):
-                message = f"{error}. Training continues on the previous files."
-                self._write_event("shard_scan_failed", message, logging.WARNING)
-            else:
-                self._update_rejected_files()
-            self._scan_problem = str(error)
+            return
+        except Exception as error:
+            # A library's message can quote row values.
+            problem = f"{self._path}: the scan raised {type(error).__name__}"
+            problem = str(error) if isinstance(error, GradmeshError) else problem
+            if problem != self._scan_problem:
+                self._report_scan_failure(problem)
+            self._scan_problem = problem
+            self._failed_scan_count += 1
+        finally:
+            self._scan_events = []
+        # The first scan validates no file, so the record of the previous process still holds.
+        if self._scan_count > 1:
+            self._update_rejected_files()
 
     def close(self) -> None:
         self._closed.set()
@@ -196,6 +241,30 @@ class GrowingShard:
         if self._thread:
             self._thread.join()
         self._close_selections()
+
+    def _prepare_next_selection(self) -> None:
+        accepted_files = self._history.get_files()
+        self._update_scanner_window()
+        files = self._scanner.scan_files(accepted_files)
+        if files == {}:
+            raise GradmeshError(f"{self._path} has no valid file; check that it is mounted")
+        if files is None or files.keys() == accepted_files:
+            return
+        try:
+            with self._lock:
+                if accepted_files == self._history.get_files():
+                    self._next_selection = self._load_files(files, is_scan=True)
+        except InputError as error:
+            # The next scan omits that file, which may have been outside the window so far.
+            if is_io_error(error) or not self._scanner.reject_named_file(files, error):
+                raise
+
+    def _update_scanner_window(self) -> None:
+        """The start of the sampler's window is outdated while it has another `_config`."""
+        config, latest = self._config, self._latest_selection
+        newest_time = latest.sampler.window_rows.newest_time if latest else None
+        start = find_window(newest_time, config).start if config and newest_time else -math.inf
+        self._scanner.update_window(config, start)
 
     def _is_change_due(self) -> bool:
         is_replay = self._step_index in (self._replay_steps or ())
@@ -239,30 +308,36 @@ class GrowingShard:
     def _drop_invalid_files(self, files: FileListing, error: GradmeshError) -> FileListing:
         if not isinstance(error, InputError) or is_io_error(error):
             raise error
+        self._update_scanner_window()
         valid_files = self._scanner.drop_invalid_files(files, error)
         self._update_rejected_files()
         return valid_files
 
     def _update_rejected_files(self) -> None:
-        problems = self._scanner.list_rejections() or list(filter(None, [self._scan_problem]))
+        problems = self._scanner.list_rejections()
+        # A failure that an invalid file causes names that file.
+        subjects = tuple(problem.partition(": ")[0] + ": " for problem in problems)
+        if self._failed_scan_count > 1 and not self._scan_problem.startswith(subjects):
+            problems.insert(0, self._scan_problem)
         if selection := self._next_selection or self._latest_selection:
             for problem in selection.sampler.window_rows.problems:
                 problems.append(problem)
-                if problem not in self.rejected_files:
+                if _escape_text(problem) not in self._rejected_files:
                     self._report_rejection(problem)
-        # A file name need not be valid UTF-8.
-        messages = tuple(text.encode(errors="backslashreplace").decode() for text in problems)
-        if messages != self.rejected_files:
-            self.rejected_files = messages
+        if (messages := tuple(map(_escape_text, problems))) != self._rejected_files:
+            self._rejected_files = messages
             write_rejected_files(self._state_directory, messages)
 
     def _restore_latest_files(self) -> FileListing:
-        history = self._history
+        history, scanner = self._history, self._scanner
         if history.is_empty:
-            return self._scanner.list_files()
-        files = self._scanner.restore_files(history.get_files(), history.get_tail_digests())
-        tail_digests = self._scanner.get_tail_digests()
-        history.add_tail_digests({version: tail_digests.get(version, 0) for version in files})
+            files = scanner.list_files()
+        else:
+            records = history.get_files(), history.get_tail_digests(), history.get_table_entries()
+            files = scanner.restore_files(*records)
+            history.complete_records(files, scanner.get_tail_digests())
+        if scanner.list_rejections():
+            self._update_rejected_files()
         return files
 
     def _load_step_files(self, latest: _Selection) -> _Selection | None:
@@ -283,25 +358,32 @@ class GrowingShard:
         identity = ascii(versions)
         cache_directory = self._cache_directory / xxhash.xxh3_64_hexdigest(identity.encode())
         previous = self._latest_selection.sampler if self._latest_selection else None
-        self._cancellation = cancellation = Event()
+        self._cancellation = cancellation = PolledEvent()
+        if is_scan:
+            self._scan_events = [self._closed, cancellation]
         if self._closed.is_set():
             raise CancelledError
-        try:
-            sampler = self._create_sampler(
-                cache_directory,
-                files=files,
-                cancellation=cancellation,
-                previous=previous,
-                config=self._config,
-            )
-            sampler.read_batch(self._step_index)
-            if is_scan:
-                self.prepare_sampler(sampler)
+        prefixes = self._scanner.find_prefixes(listing, self._history.get_tail_digests())
+        with ExitStack() as cleanup:
+            try:
+                sampler = self._create_sampler(
+                    cache_directory,
+                    files=files,
+                    cancellation=cancellation,
+                    previous=previous,
+                    config=self._config,
+                )
+                cleanup.callback(sampler.close)
                 sampler.read_batch(self._step_index)
-        except GradmeshError:
-            shutil.rmtree(cache_directory, ignore_errors=True)
-            raise
-        return _Selection(frozenset(listing), sampler, cache_directory)
+                if is_scan:
+                    self.prepare_sampler(sampler)
+                    sampler.read_batch(self._step_index)
+            except GradmeshError:
+                cleanup.close()
+                shutil.rmtree(cache_directory, ignore_errors=True)
+                raise
+            cleanup.pop_all()
+        return _Selection(listing, prefixes, sampler, cache_directory)
 
     def _select_latest_files(self, selection: _Selection) -> None:
         """Record and use `selection` for the current step and every later one."""
@@ -310,9 +392,8 @@ class GrowingShard:
 
     def _record_files(self, selection: _Selection) -> None:
         previous_files, is_first = self._history.get_files(self._step_index), self._history.is_empty
-        self._history.record_files(
-            0 if is_first else self._step_index, selection.files, self._scanner.get_tail_digests()
-        )
+        step_index, digests = 0 if is_first else self._step_index, self._scanner.get_tail_digests()
+        self._history.record_files(step_index, selection.listing, digests, selection.prefixes)
         if not is_first and selection.files != previous_files:
             self._report_change(previous_files, selection)
 
@@ -340,6 +421,15 @@ class GrowingShard:
 
     def _report_rejection(self, message: str) -> None:
         self._write_event("file_rejected", message, logging.WARNING)
+
+    def _report_scan_failure(self, problem: str) -> None:
+        message = f"{problem}. Training continues on the previous files."
+        self._write_event("shard_scan_failed", message, logging.WARNING)
+
+
+def _escape_text(text: str) -> str:
+    """A file name need not be valid UTF-8."""
+    return text.encode(errors="backslashreplace").decode()
 
 
 def get_latest_sampler(shard: SourceType | GrowingShard) -> SourceType | ShardSampler:

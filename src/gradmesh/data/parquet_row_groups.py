@@ -1,5 +1,6 @@
 """Streaming of Parquet. No batch is returned unless its length agrees with the footer."""
 
+import io
 import itertools
 from collections.abc import Iterator, Sequence
 from pathlib import Path
@@ -15,7 +16,7 @@ _MAX_CHUNK_VALUE_COUNT = 1 << 20
 _BUFFER_BYTES = 1 << 16
 
 
-def open_parquet(source: Path | pa.Buffer) -> pq.ParquetFile:
+def open_parquet(source: Path | pa.NativeFile) -> pq.ParquetFile:
     """Open `source` so that memory use does not depend on the size of its row groups."""
     if is_object := isinstance(source, ObjectPath):
         source = source.open()
@@ -43,7 +44,10 @@ def read_row_groups(
                 yield batch
                 batch_count += 1
         except pa.ArrowInvalid:
-            with open_parquet(hide_empty_pages(path, parquet.metadata, run)) as patched:
+            with (
+                io.BufferedReader(path.open("rb", buffering=0)) as stream,
+                open_parquet(hide_empty_pages(stream, parquet.metadata, run)) as patched,
+            ):
                 batches = _read_run(patched, run, names, batch_size)
                 yield from itertools.islice(batches, batch_count, None)
 

@@ -1,8 +1,8 @@
 """Loading of the next part of a row sequence while the current part is in use."""
 
 from collections.abc import Callable
-from concurrent.futures import Future, ThreadPoolExecutor
-from typing import Generic, Protocol, TypeVar
+from concurrent.futures import CancelledError, Future, ThreadPoolExecutor
+from typing import Generic, NoReturn, Protocol, TypeVar
 
 
 class Part(Protocol):
@@ -22,7 +22,7 @@ class Prefetcher(Generic[PartType]):
     """
 
     def __init__(self, load_part: Callable[[int], PartType], *, is_enabled: bool) -> None:
-        self._load_part = load_part
+        self._load_part: Callable[[int], PartType] = load_part
         self._executor = ThreadPoolExecutor(1, "prefetch") if is_enabled else None
         self.part: PartType | None = None
         self._next_part: Future[PartType] | None = None
@@ -38,9 +38,11 @@ class Prefetcher(Generic[PartType]):
         return self.part
 
     def close(self) -> None:
-        """Wait for a load in progress."""
+        """Wait for a load in progress, and release the parts and the owner of `load_part`."""
         if self._executor:
             self._executor.shutdown()
+        self.part = self._next_part = None
+        self._load_part = _cancel_load
 
     def _take_next_part(self, position: int) -> PartType | None:
         future, self._next_part = self._next_part, None
@@ -48,3 +50,7 @@ class Prefetcher(Generic[PartType]):
         if future is None or future.exception() or position not in future.result().positions:
             return None
         return future.result()
+
+
+def _cancel_load(position: int) -> NoReturn:
+    raise CancelledError

@@ -14,8 +14,10 @@ from gradmesh.data.config import DataConfig, normalize_name
 from gradmesh.data.data_file import DataFile
 from gradmesh.data.encoding import TIMESTAMP_PERIODS_SECONDS, FeatureEncoding
 from gradmesh.data.files import read_chunks, read_raw_chunks, simplify_types
+from gradmesh.data.labels import parse_labels_and_weights, select_columns
 from gradmesh.data.read_ahead import read_ahead
 from gradmesh.data.shards import list_data_files
+from gradmesh.data.sources import ALL_TIMES, TimeRange, filter_chunk
 
 
 def iterate_batches(path: Path, encoding: FeatureEncoding) -> Iterator[Batch]:
@@ -35,15 +37,18 @@ def encode_file(
     config: DataConfig | None = None,
     *,
     row_groups: Sequence[int] | None = None,
+    times: TimeRange = ALL_TIMES,
 ) -> Iterator[Batch]:
-    """Yield the rows of one file, or of its `row_groups`, as `encode_training_chunk` does."""
-    for chunk in read_chunks(file, ColumnSelection(list_columns(encoding, config)), row_groups):
-        yield encode_training_chunk(chunk, encoding, config)
+    """Yield the rows of `file` in `row_groups` and `times`, as `encode_training_chunk` does."""
+    selection = select_columns(list_columns(encoding, config), config)
+    for chunk in read_chunks(file, selection, row_groups):
+        if rows := filter_chunk(chunk, times, config):
+            yield encode_training_chunk(rows, encoding, config)
 
 
 def check_columns(file: DataFile, encoding: FeatureEncoding, config: DataConfig | None) -> None:
     """Raise `InputError` if `file` lacks a column of the job, also if it has only a header."""
-    selection = ColumnSelection(list_columns(encoding, config), is_header_only=True)
+    selection = replace(select_columns(list_columns(encoding, config), config), is_header_only=True)
     next(read_raw_chunks(file, selection), None)
 
 
@@ -98,15 +103,12 @@ def _read_raw_path(
 def encode_training_chunk(
     chunk: dict[str, Column], encoding: FeatureEncoding, config: DataConfig | None = None
 ) -> Batch:
-    """With `config.label_delay`, a missing label is NaN."""
-    has_delay = config is not None and config.label_delay is not None
-    labels = values.parse_labels(chunk[normalize_name(encoding.label)], may_be_missing=has_delay)
-    times = weights = None
-    if config and config.time_column:
-        times = values.parse_row_times(chunk[normalize_name(config.time_column)])
-    if config and config.weight_column:
-        weights = values.parse_weights(chunk[normalize_name(config.weight_column)])
-    return replace(_encode_features(chunk, encoding), labels=labels, times=times, weights=weights)
+    """The labels and the weights are those of `parse_labels_and_weights`."""
+    config = config or DataConfig(shards=(), label=encoding.label)
+    labels, weights = parse_labels_and_weights(chunk, config)
+    if config.time_column:
+        values.parse_row_times(chunk[normalize_name(config.time_column)])
+    return replace(_encode_features(chunk, encoding), labels=labels, weights=weights)
 
 
 def _encode_features(chunk: dict[str, Column], encoding: FeatureEncoding) -> Batch:

@@ -1,7 +1,8 @@
 """What identifies a row: a column, all of its values, or only its number in its file."""
 
+import re
 from collections import defaultdict
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Collection, Iterator, Mapping, Sequence
 from dataclasses import replace
 
 import numpy as np
@@ -12,11 +13,11 @@ from gradmesh.data import keys, values
 from gradmesh.data.column_names import is_identifier_name, is_key_name, is_row_name
 from gradmesh.data.columns import Column, ColumnSelection
 from gradmesh.data.config import DataConfig, normalize_name
-from gradmesh.data.data_file import DataFile
 from gradmesh.data.encoding import ENCODING_VERSION, EncodingVersion, FeatureEncoding
-from gradmesh.data.files import read_chunks
 from gradmesh.data.key_text import normalize_keys
 from gradmesh.data.profiling import ColumnKind
+from gradmesh.data.sources import Source
+from gradmesh.data.time_window import read_source_chunks
 from gradmesh.errors import InputError, ReadError
 from gradmesh.kernels.hashing import mix_integers
 
@@ -30,6 +31,8 @@ _MIN_IDENTIFIED_FRACTION = 0.98
 _MIN_TIMESTAMP_FRACTION = 0.5
 # Fewer equal rows than this part of a shard hardly change a validation loss.
 _MIN_EQUAL_FRACTION = 0.05
+# A correction of the row changes such a timestamp.
+_UPDATE_TIME_NAME = re.compile("updat|modif|changed|edited")
 
 
 class RowIdentity(Struct, frozen=True, omit_defaults=True):
@@ -39,11 +42,14 @@ class RowIdentity(Struct, frozen=True, omit_defaults=True):
         id_column: The normalized name of the identifier.
         is_required: Whether every file must have `id_column`, because the job names it.
         uses_values: Whether the features identify a row that has no identifier.
+        has_nested_numbers: Whether a smaller fraction withholds a subset of the numbered rows.
+            Releases up to 0.6.0 selected unrelated rows for each fraction.
     """
 
     id_column: str | None = None
     is_required: bool = False
     uses_values: bool = False
+    has_nested_numbers: bool = False
 
     @property
     def uses_row_numbers(self) -> bool:
@@ -85,18 +91,28 @@ def hash_values(
 
 
 def sample_rows(
-    files: Sequence[DataFile], config: DataConfig, kinds: Mapping[str, ColumnKind]
+    sources: Sequence[Source], config: DataConfig, kinds: Mapping[str, ColumnKind]
 ) -> RowSample:
     """Compare the rows in the columns of `kinds`, and in the ignored ones with a key's name."""
     kinds = {**kinds, normalize_name(config.label): "boolean"}
     ignored = {normalize_name(n) for n in config.ignore if is_key_name(n) or is_identifier_name(n)}
+
+    def read_rows(optional_names: Collection[str]) -> Iterator[dict[str, Column]]:
+        required = dict.fromkeys([*kinds, *config.list_row_columns()])
+        for source in sources:
+            selection = ColumnSelection(required, optional_names.__contains__)
+            for chunk in read_source_chunks(source, selection, config):
+                yield {
+                    n: column for n, column in chunk.items() if n in kinds or n in optional_names
+                }
+
     try:
-        return _sample_columns(files, ColumnSelection(kinds, ignored.__contains__), kinds)
+        return _sample_columns(read_rows(ignored), kinds)
     except InputError as error:
         if isinstance(error, ReadError) or not ignored:
             raise
         # An ignored column may have any content.
-        return _sample_columns(files, ColumnSelection(kinds), kinds)
+        return _sample_columns(read_rows(()), kinds)
 
 
 def find_named_identifiers(samples: Sequence[RowSample]) -> list[str]:
@@ -117,12 +133,16 @@ def choose_identity(
 ) -> RowIdentity:
     """`unique_keys` are the columns that are no features because their keys never repeat."""
     timestamps = [feature.name for feature in encoding.timestamp_features]
+    time_name = normalize_name(config.time_column or "")
+    timestamps.sort(key=lambda name: (bool(_UPDATE_TIME_NAME.search(name)), name != time_name))
     # Equal rows of one day can be separate events.
     uses_values = bool(timestamps) and all(
         sample.has_time_of_day or not sample.has_equal_rows for sample in samples
     )
     if config.id_column is not None:
-        return RowIdentity(normalize_name(config.id_column), True, uses_values)
+        return RowIdentity(
+            normalize_name(config.id_column), True, uses_values, has_nested_numbers=True
+        )
     roles, columns = config.get_roles(), _find_identifying_columns(samples)
     unused = [name for name in columns if name not in encoding.get_column_names()]
     candidates = [
@@ -132,7 +152,7 @@ def choose_identity(
         # Unlike all values together, a timestamp survives the edit of another column.
         *(name for name in timestamps if name in columns and uses_values),
     ]
-    return RowIdentity(next(iter(candidates), None), False, uses_values)
+    return RowIdentity(next(iter(candidates), None), False, uses_values, has_nested_numbers=True)
 
 
 def _find_identifying_columns(samples: Sequence[RowSample]) -> list[str]:
@@ -142,11 +162,11 @@ def _find_identifying_columns(samples: Sequence[RowSample]) -> list[str]:
 
 
 def _sample_columns(
-    files: Sequence[DataFile], selection: ColumnSelection, kinds: Mapping[str, ColumnKind]
+    chunks: Iterator[dict[str, Column]], kinds: Mapping[str, ColumnKind]
 ) -> RowSample:
     row_hashes, column_hashes = list[Hashes](), defaultdict[str, list[Hashes]](list)
     row_count, has_time_of_day = 0, False
-    for chunk in (chunk for file in files for chunk in read_chunks(file, selection)):
+    for chunk in chunks:
         size = min(len(next(iter(chunk.values())).values), _SAMPLE_ROW_COUNT - row_count)
         row_hashes.append(np.zeros(size, np.uint64))
         for name in sorted(chunk):

@@ -6,6 +6,7 @@ Stored jobs depend on this function. journal/validation-roles.md compares the al
 import itertools
 from collections.abc import Iterator, Sequence
 from dataclasses import replace
+from functools import cache, partial
 
 import numpy as np
 from msgspec import Struct
@@ -18,21 +19,29 @@ from gradmesh.data.config import DataConfig
 from gradmesh.data.data_file import DataFile
 from gradmesh.data.encoding import FeatureEncoding
 from gradmesh.data.files import is_parquet, read_chunks
+from gradmesh.data.labels import parse_labels_and_weights, select_columns
 from gradmesh.data.profiling import ColumnKind
 from gradmesh.data.reader import encode_training_chunk, list_columns
 from gradmesh.data.row_identity import Hashes, RowIdentity, hash_values
-from gradmesh.data.sources import count_group_rows
+from gradmesh.data.sources import ALL_TIMES, TimeRange, count_group_rows, filter_chunk
 from gradmesh.kernels.hashing import generate_integers, mix_integers
 
 _Chunk = dict[str, Column]
+_GOLDEN_STEP = np.uint64(0x9E3779B97F4A7C15)
 
 
 class RowRoles(Struct, frozen=True):
-    """Withholds `fraction` of the rows, which `seed` selects."""
+    """Withholds `fraction` of the rows, which `seed` selects.
+
+    Attributes:
+        max_fraction: If set, the withheld rows are a subset of those of any larger `fraction`
+            up to this one, also if they have only their numbers.
+    """
 
     identity: RowIdentity
     fraction: float
     seed: int = 0
+    max_fraction: float | None = None
 
     def encode_file(
         self,
@@ -41,26 +50,33 @@ class RowRoles(Struct, frozen=True):
         config: DataConfig | None = None,
         *,
         row_groups: Sequence[int] | None = None,
+        times: TimeRange = ALL_TIMES,
     ) -> Iterator[Batch]:
         """As `reader.encode_file`, with `Batch.is_withheld`."""
         id_column = self.identity.id_column
         names = list_columns(encoding, config)
         if id_column and self.identity.is_required:
             names.append(id_column)
-        selection = ColumnSelection(dict.fromkeys(names), lambda name: name == id_column)
+        config = config or DataConfig(shards=(), label=encoding.label)
         numbering = _RowNumbering(self, encoding, file, row_groups)
-        for chunk in read_chunks(file, selection, row_groups):
-            batch = encode_training_chunk(chunk, encoding, config)
-            is_withheld = has_id = np.zeros(len(batch.labels), np.bool_)
+        has_identity = cache(partial(self.has_identity, file, encoding))
+        for chunk in read_chunks(file, select_columns(names, config, id_column), row_groups):
+            hashes = np.full(len(next(iter(chunk.values())).values), keys.NULL_HASH, np.uint64)
             if id_column in chunk:
                 hashes = _hash_identifiers(chunk[id_column], encoding)
-                is_withheld, has_id = self._select_hashes(hashes), hashes != keys.NULL_HASH
-            if not has_id.all():
-                if self.identity.uses_values:
-                    fallback = self._select_hashes(_hash_features(chunk, encoding))
-                else:
-                    fallback = numbering.select_rows(chunk, batch.labels)
-                is_withheld = np.where(has_id, is_withheld, fallback)
+            has_id = hashes != keys.NULL_HASH
+            is_withheld = self._select_hashes(hashes) & has_id
+            # Among identified rows, the others are trained on: a rewrite would renumber them.
+            if not (has_id.all() or self.identity.uses_values or (id_column and has_identity())):
+                labels, _ = parse_labels_and_weights(chunk, config)
+                is_withheld |= numbering.select_rows(chunk, labels) & ~has_id
+            if not (rows := filter_chunk(chunk, times, config)):
+                continue
+            batch = encode_training_chunk(rows, encoding, config)
+            if (indexes := next(iter(rows.values())).row_indexes) is not None:
+                is_withheld, has_id = is_withheld[indexes], has_id[indexes]
+            if self.identity.uses_values and not has_id.all():
+                is_withheld |= self._select_hashes(_hash_features(rows, encoding)) & ~has_id
             yield replace(batch, is_withheld=is_withheld)
 
     def has_identity(self, file: DataFile, encoding: FeatureEncoding) -> bool:
@@ -130,10 +146,15 @@ class _RowNumbering:
 
     def _select_offsets(self, label: int, row_count: int) -> NDArray[np.intp]:
         """Return which of the next `row_count` rows with `label` are withheld."""
-        fraction, start = self._roles.fraction, self._label_counts[label]
+        fraction, start = (
+            self._roles.max_fraction or self._roles.fraction,
+            self._label_counts[label],
+        )
         self._label_counts[label] = stop = start + row_count
         blocks = np.arange(int(start * fraction), int(stop * fraction) + 1, dtype=np.uint64)
         salt = generate_integers(self._seed + 2 * self._roles.seed + label, 1)
+        # A golden-ratio sequence spreads the blocks of any smaller fraction evenly.
+        blocks = blocks[(blocks * _GOLDEN_STEP + salt) / 2.0**64 <= self._roles.fraction / fraction]
         numbers = ((blocks + mix_integers(blocks + salt) / 2.0**64) / fraction).astype(np.intp)
         return np.asarray(numbers[(numbers >= start) & (numbers < stop)] - start)
 

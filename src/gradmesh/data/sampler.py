@@ -49,9 +49,9 @@ from gradmesh.data.row_cache import (
 from gradmesh.data.row_roles import RowRoles
 from gradmesh.data.segments import SegmentPartition, StratifiedPartition, Stripes, plan_segments
 from gradmesh.data.shards import list_data_files
-from gradmesh.data.sources import ALL_TIMES, Source
+from gradmesh.data.sources import Source
 from gradmesh.data.time_window import select_window_rows
-from gradmesh.errors import GradmeshError
+from gradmesh.errors import GradmeshError, InputError
 
 DEFAULT_MEMORY_BYTES = 64 << 20
 # A window from the cache is a fraction of the memory budget, which keeps its load time short.
@@ -164,6 +164,12 @@ class ShardSampler:
             return 0
         return -(-segment.positions.start // self._batch_size)
 
+    @property
+    def needs_content_digests(self) -> bool:
+        """Whether its rows have only their numbers, and it is small enough to be read whole."""
+        is_numbered = self._roles is not None and self._roles.identity.uses_row_numbers
+        return is_numbered and self._segment_count == 1
+
     def has_row_identity(self, file: DataFile) -> bool:
         return self._roles is not None and self._roles.has_identity(file, self._encoding)
 
@@ -179,10 +185,9 @@ class ShardSampler:
         memo = Memo(self._cache_directory, previous._memo if previous else None, self._cancellation)
         window_rows = select_window_rows(self.files, config, memo)
         sources = window_rows.sources
+        reader = SourceReader(self._encoding, self._roles, config, self._cancellation)
         readers: dict[str, RowReader] = {
-            self._format_digest + source.compute_digest(): partial(
-                self._read_source, source, config
-            )
+            self._format_digest + source.compute_digest(): partial(reader.read_rows, source)
             for source in sources
         }
         arrays = self._load_arrays_in_child(sources, readers) if may_fork and not previous else {}
@@ -198,7 +203,7 @@ class ShardSampler:
             cache = rows.cache if isinstance(rows, CachedRows) else None
             arrays = previous._arrays if previous else arrays
             all_rows, arrays = self._load_rows(readers, "", arrays, cache)
-        self._config = config
+        self._config, self._reader = config, reader
         self._memo: Memo = memo
         self._all_rows: Rows | CachedRows | None = all_rows
         # The views of `_all_rows` for each part, if it is in memory.
@@ -267,7 +272,7 @@ class ShardSampler:
         ]
 
         def read_part(part: tuple[Source, list[Stripes]]) -> list[Rows]:
-            return list(_select_stripes(self._read_source(part[0], self._config), part[1]))
+            return list(_select_stripes(self._reader.read_rows(part[0]), part[1]))
 
         def read_rows() -> Iterator[Rows]:
             return itertools.chain.from_iterable(map_ahead(read_part, parts, thread_count))
@@ -330,22 +335,38 @@ class ShardSampler:
             weakref.finalize(self, rmtree, self._cache_directory, ignore_errors=True)
         return self._cache_directory
 
-    def _read_source(self, source: Source, config: DataConfig) -> Iterator[Rows]:
-        if source.file.is_overwritten:
-            raise GradmeshError(
-                f"{source.file}: the file was overwritten, and the cache lacks its earlier rows"
+
+class SourceReader(NamedTuple):
+    """Decodes rows for training, and for the validation of a new file."""
+
+    encoding: FeatureEncoding
+    roles: RowRoles | None
+    config: DataConfig | None
+    cancellation: Event
+
+    def encode_source(self, source: Source) -> Iterator[Batch]:
+        file = source.file
+        if file.is_overwritten:
+            raise InputError(
+                f"{file}: the file was overwritten, and the cache lacks its earlier rows"
             )
-        encode = self._roles.encode_file if self._roles else encode_file
-        for batch in encode(source.file, self._encoding, config, row_groups=source.row_groups):
-            if self._cancellation.is_set():
+        encode = self.roles.encode_file if self.roles else encode_file
+        for batch in encode(
+            file, self.encoding, self.config, row_groups=source.row_groups, times=source.times
+        ):
+            if self.cancellation.is_set():
                 raise CancelledError
-            rows = pack_rows(batch)
-            if batch.times is not None:
-                is_selected = source.times.compute_mask(batch.times)
-                if np.isnan(batch.labels[is_selected]).any():
-                    raise _build_changed_error(source.file.path)
-                rows = rows if source.times == ALL_TIMES else rows[is_selected]
-            yield rows
+            yield batch
+
+    def read_rows(self, source: Source) -> Iterator[Rows]:
+        """As `encode_source`, for rows whose labels are due."""
+        for batch in self.encode_source(source):
+            if np.isnan(batch.labels).any():
+                raise InputError(
+                    f"{source.file}: a row that is older than data.label_delay lacks its label or "
+                    "its weight; write the file again with both"
+                )
+            yield pack_rows(batch)
 
 
 def create_generator(seed: int, stream: int, position: int) -> np.random.Generator:

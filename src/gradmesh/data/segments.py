@@ -231,7 +231,8 @@ def _count_labels(
     file, label = source.file, normalize_name(config.label)
     counts = np.zeros((len(groups), 2), np.int64)
     names = [label] if source.times == ALL_TIMES else config.list_row_columns()
-    for chunk, slices in iterate_group_slices(file, names, list(groups), list(groups.values())):
+    selection, row_counts = ColumnSelection(dict.fromkeys(names)), list(groups.values())
+    for chunk, slices in iterate_group_slices(file, selection, list(groups), row_counts):
         labels = parse_labels(chunk[label], may_be_missing=config.label_delay is not None)
         if source.times != ALL_TIMES:
             times = parse_row_times(chunk[normalize_name(config.time_column or "")])

@@ -154,10 +154,13 @@ def _scan_directory(directory: Path, links: list[str]) -> _Entries:
     links += (child.path for child in children.values() if child.is_symlink())
     entries: _Entries = []
     for name in sorted(children, key=compute_sort_key):
-        if children[name].is_file():
+        path, child = directory / name, children[name]
+        # The reader reports a link without a target. A pipe or a socket has no rows.
+        if (child.is_symlink() and not path_exists(path)) or child.is_file():
             entries.append((name, None))
             continue
-        path = directory / name
+        if not child.is_dir():
+            continue
         may_be_table = children[name].is_symlink() or detect_format(path)
         nested = _list_entries(path, links) if may_be_table else _scan_directory(path, links)
         entries += ((f"{name}/{nested_name}", entry) for nested_name, entry in nested)

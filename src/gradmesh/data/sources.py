@@ -12,10 +12,12 @@ from msgspec import Struct
 from numpy.typing import NDArray
 
 from gradmesh.data.columns import Column, ColumnSelection
+from gradmesh.data.config import DataConfig, normalize_name
 from gradmesh.data.data_file import DataFile
 from gradmesh.data.files import is_parquet, read_chunks, translate_read_errors
 from gradmesh.data.parquet_files import count_live_rows
 from gradmesh.data.parquet_row_groups import open_parquet
+from gradmesh.data.values import parse_row_times
 
 # The summary of that many rows takes minutes.
 MAX_SUMMARIZED_ROW_COUNT = 1 << 27
@@ -60,6 +62,17 @@ class Source(Struct, frozen=True, gc=False):
         return xxhash.xxh3_128_hexdigest(ascii((identity, self.row_groups, self.times)).encode())
 
 
+def filter_chunk(
+    chunk: dict[str, Column], times: TimeRange, config: DataConfig | None
+) -> dict[str, Column]:
+    """Return the rows in `times`, or no column if there are none. Other rows may be invalid."""
+    if times == ALL_TIMES or not (config and config.time_column):
+        return chunk
+    row_times = parse_row_times(chunk[normalize_name(config.time_column)])
+    indexes = times.compute_mask(row_times).nonzero()[0]
+    return {name: column.take_rows(indexes) for name, column in chunk.items() if len(indexes)}
+
+
 def count_group_rows(file: DataFile) -> list[int]:
     """Return the row count of each row group, without deleted rows."""
     with translate_read_errors(file.path), open_parquet(file.path) as parquet:
@@ -92,15 +105,19 @@ def sample_sources(sources: list[Source]) -> tuple[list[Source], float]:
 
 
 def iterate_group_slices(
-    file: DataFile, names: Sequence[str], row_groups: Sequence[int] | None, row_counts: list[int]
+    file: DataFile,
+    selection: ColumnSelection,
+    row_groups: Sequence[int] | None,
+    row_counts: list[int],
 ) -> Iterator[tuple[dict[str, Column], list[tuple[int, slice]]]]:
     """Yield each chunk, with the slice of it that each item of `row_counts` has.
 
     The last item has all further rows.
     """
     stops = np.cumsum([*row_counts[:-1], 1 << 62])
-    for chunk in read_chunks(file, ColumnSelection(dict.fromkeys(names)), row_groups):
-        offset, size = chunk[names[0]].row_offset, len(chunk[names[0]].values)
+    for chunk in read_chunks(file, selection, row_groups):
+        column = next(iter(chunk.values()))
+        offset, size = column.row_offset, len(column.values)
         first, last = stops.searchsorted([offset, offset + size - 1], "right").tolist()
         ends = np.minimum(stops[first : last + 1] - offset, size).tolist()
         ranges = zip(range(first, last + 1), [0, *ends], ends, strict=False)

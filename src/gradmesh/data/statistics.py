@@ -172,7 +172,7 @@ def compute_statistics(
         label_weights=LabelWeights(sums, squared_sums) if any(sums) else None,
         sampled_row_count=row_count if scale > 1 else None,
         columns=columns,
-        sample=sample_rows(list(files_with_rows.values()), config, kinds),
+        sample=sample_rows(sources, config, kinds),
         fingerprint=compute_shard_fingerprint(list(files_with_rows.values())),
         location=locate_shard(path),
     )

@@ -26,6 +26,7 @@ from gradmesh.data.files import (
     select_partition_values,
     translate_read_errors,
 )
+from gradmesh.data.labels import parse_labels_and_weights, select_columns
 from gradmesh.data.memo import Memo
 from gradmesh.data.parquet_files import count_stored_rows, read_statistics
 from gradmesh.data.parquet_row_groups import open_parquet
@@ -34,8 +35,10 @@ from gradmesh.data.sources import (
     Source,
     TimeRange,
     count_group_rows,
+    filter_chunk,
     iterate_group_slices,
 )
+from gradmesh.errors import InputError
 
 # A Parquet file is divided into sources, so that an end of the window covers only a part of it.
 MIN_SOURCE_ROW_COUNT = 1 << 20
@@ -82,35 +85,41 @@ def select_window_rows(files: Sequence[DataFile], config: DataConfig, memo: Memo
     """
     if config.time_column is None:
         return WindowRows(list(map(Source, files)))
-    columns = f"{config.time_column} {config.label} {config.label_delay is None}"
-    file_spans = [
-        memo.get_value(
-            f"times {columns} {Source(file).compute_digest()}",
-            list[_Span],
-            partial(_read_spans, file, config),
-        )
-        for file in files
-    ]
+    columns = " ".join([config.time_column, config.label, str(config.label_delay is None)])
+    columns += f" {config.weight_column}" if config.weight_column and config.label_delay else ""
+    file_spans, errors = list[list[_Span]](), dict[DataFile, InputError]()
+    for file in files:
+        try:
+            key = f"times {columns} {Source(file).compute_digest()}"
+            file_spans.append(memo.get_value(key, list[_Span], partial(_read_spans, file, config)))
+        except InputError as error:
+            if _read_partition_time(file, config) is None:
+                raise
+            errors[file] = error
+            file_spans.append([])
     max_times = [max((s.max_time for s in spans), default=-math.inf) for spans in file_spans]
-    if (newest_time := max(max_times, default=-math.inf)) == -math.inf:
+    newest_time = max(max_times, default=-math.inf)
+    for file, read_error in errors.items():
+        # A partition before the window may be archived.
+        if (_read_partition_time(file, config) or 0) > newest_time - config.window_seconds:
+            raise read_error
+    if newest_time == -math.inf:
         return WindowRows([])
-    window = TimeRange(
-        float(np.floor(newest_time - config.window_seconds)) + 1,
-        float(np.floor(newest_time - config.label_delay_seconds)) + 1,
-    )
+    window = find_window(newest_time, config)
     sources, problems = list[Source](), []
     for file, spans in zip(files, file_spans, strict=True):
         stop = window.stop
         for source in _list_sources(file, spans, window):
-            if any(spans[index].may_lack_labels for index in source.row_groups or [0]):
+            if any(spans[i].may_lack_labels for i in source.row_groups or range(len(spans))):
                 key = f"unlabelled {columns} {source.compute_digest()}"
                 find_time = partial(_find_unlabelled_time, source, config)
                 stop = min(stop, memo.get_value(key, float, find_time))
         sources += _list_sources(file, spans, TimeRange(window.start, stop))
         if stop < window.stop:
+            names = " or ".join(map(repr, filter(None, (config.label, config.weight_column))))
             problems.append(
-                f"{file}: column {config.label!r}: a row that is older than data.label_delay = "
-                f'"{config.label_delay}" has no label, so the later rows of the file are not '
+                f"{file}: column {names}: a row that is older than data.label_delay = "
+                f'"{config.label_delay}" has no value, so the later rows of the file are not '
                 "trained on; write the file again with its labels, or raise data.label_delay"
             )
     newest_file = files[max_times.index(newest_time)]
@@ -118,17 +127,27 @@ def select_window_rows(files: Sequence[DataFile], config: DataConfig, memo: Memo
     return WindowRows(sources, window, newest_time, tuple(problems), newest_file, row_count)
 
 
+def find_window(newest_time: float, config: DataConfig) -> TimeRange:
+    return TimeRange(
+        float(np.floor(newest_time - config.window_seconds)) + 1,
+        float(np.floor(newest_time - config.label_delay_seconds)) + 1,
+    )
+
+
 def read_source_chunks(
     source: Source, selection: ColumnSelection, config: DataConfig
 ) -> Iterator[dict[str, Column]]:
     """Yield the non-empty chunks of `source`. `selection` must have the time column, if any."""
     for chunk in read_chunks(source.file, selection, source.row_groups):
-        if source.times != ALL_TIMES:
-            times = values.parse_row_times(chunk[normalize_name(config.time_column or "")])
-            if not len(indexes := source.times.compute_mask(times).nonzero()[0]):
-                continue
-            chunk = {name: column.take_rows(indexes) for name, column in chunk.items()}
-        yield chunk
+        if rows := filter_chunk(chunk, source.times, config):
+            yield rows
+
+
+def list_sources_since(file: DataFile, config: DataConfig | None, start: float) -> list[Source]:
+    """Return the parts of `file` that are in a window that begins at `start`, or will be."""
+    if config is None or start == -math.inf:
+        return [Source(file)]
+    return list(_list_sources(file, _read_spans(file, config), TimeRange(start)))
 
 
 def _list_sources(file: DataFile, spans: list[_Span], window: TimeRange) -> Iterator[Source]:
@@ -150,25 +169,25 @@ def _list_sources(file: DataFile, spans: list[_Span], window: TimeRange) -> Iter
 
 
 def _find_unlabelled_time(source: Source, config: DataConfig) -> float:
-    time_name, label = normalize_name(config.time_column or ""), normalize_name(config.label)
-    first_time = math.inf
-    for chunk in read_source_chunks(source, ColumnSelection([time_name, label]), config):
-        if (is_missing := np.isnan(values.parse_labels(chunk[label], may_be_missing=True))).any():
+    time_name, first_time = normalize_name(config.time_column or ""), math.inf
+    for chunk in read_source_chunks(source, ColumnSelection(config.list_row_columns()), config):
+        if (is_missing := np.isnan(parse_labels_and_weights(chunk, config)[0])).any():
             first_time = min(first_time, values.parse_row_times(chunk[time_name])[is_missing].min())
     return float(first_time)
 
 
 def _read_spans(file: DataFile, config: DataConfig) -> list[_Span]:
-    time_name, label = normalize_name(config.time_column or ""), normalize_name(config.label)
-    row_counts = [0]
+    time_name, row_counts = normalize_name(config.time_column or ""), [0]
     if is_parquet(file.path):
         if (spans := _read_footer_spans(file, time_name, config)) is not None:
             return spans
         row_counts = count_group_rows(file)
     spans = [_Span() for _ in row_counts]
-    for chunk, slices in iterate_group_slices(file, [time_name, label], None, row_counts):
+    has_delay = config.label_delay is not None
+    selection = select_columns([time_name, normalize_name(config.label)], config)
+    for chunk, slices in iterate_group_slices(file, selection, None, row_counts):
         times = values.parse_row_times(chunk[time_name])
-        labels = values.parse_labels(chunk[label], may_be_missing=config.label_delay is not None)
+        labels = parse_labels_and_weights(chunk, config)[0] if has_delay else np.zeros(len(times))
         for index, part in slices:
             span = spans[index]
             span.row_count += len(times[part])
@@ -180,16 +199,14 @@ def _read_spans(file: DataFile, config: DataConfig) -> list[_Span]:
 
 def _read_footer_spans(file: DataFile, time_name: str, config: DataConfig) -> list[_Span] | None:
     """Return None unless the footer or the partition shows that all times are valid."""
-    partition = select_partition_values(file, ColumnSelection([time_name])).get(time_name)
     with translate_read_errors(file.path), open_parquet(file.path) as parquet:
         row_counts = count_stored_rows(parquet.metadata)
         time_statistics = read_statistics(file, parquet, time_name)
         label_statistics = read_statistics(file, parquet, normalize_name(config.label))
         if (file.table_entry and file.table_entry.deletion_mask) or not any(row_counts):
             return None
-        if time_statistics is None and partition:
-            column = Column(file.path, time_name, pa.repeat(partition[0], 1), 0, partition[1])
-            bounds = [tuple(values.parse_row_times(column).tolist() * 2)] * len(row_counts)
+        if time_statistics is None and (time := _read_partition_time(file, config)) is not None:
+            bounds: list[tuple[float, ...]] = [(time, time)] * len(row_counts)
         else:
             bounds = list(map(_convert_bounds, time_statistics or [None]))
         if not all(item and item[1] <= values.compute_max_row_time() for item in bounds):
@@ -200,12 +217,24 @@ def _read_footer_spans(file: DataFile, time_name: str, config: DataConfig) -> li
             or bool(item and not item.null_count and item.physical_type[:3] in ("INT", "BOO"))
             for item in label_statistics or [None] * len(row_counts)
         ]
+        if config.label_delay and config.weight_column:
+            weight_statistics = read_statistics(file, parquet, normalize_name(config.weight_column))
+            for index, item in enumerate(weight_statistics or [None] * len(row_counts)):
+                has_labels[index] &= bool(item and not item.null_count)
     return [
         _Span(row_count, min_time, max_time, not is_labelled) if row_count else _Span()
         for row_count, (min_time, max_time), is_labelled in zip(
             row_counts, bounds, has_labels, strict=True
         )
     ]
+
+
+def _read_partition_time(file: DataFile, config: DataConfig) -> float | None:
+    name = normalize_name(config.time_column or "")
+    if partition := select_partition_values(file, ColumnSelection([name])).get(name):
+        column = Column(file.path, name, pa.repeat(partition[0], 1), 0, partition[1])
+        return float(values.parse_row_times(column)[0])
+    return None
 
 
 def _convert_bounds(statistics: pq.Statistics | None) -> tuple[float, ...]:

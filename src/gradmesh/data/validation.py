@@ -3,7 +3,7 @@
 import itertools
 from collections.abc import Iterator
 from contextlib import suppress
-from typing import Protocol, runtime_checkable
+from typing import Any, Protocol, runtime_checkable
 
 import numpy as np
 import xxhash
@@ -18,6 +18,7 @@ from gradmesh.data.sources import ALL_TIMES, TimeRange
 from gradmesh.data.validation_record import (
     ValidationRecord,
     ValidationStore,
+    compute_versions_digest,
     list_entries,
     track_changes,
 )
@@ -66,7 +67,9 @@ class ShardSplit:
         self._is_reported = False
         self._source = get_latest_sampler(self._shard)
         self._times = _get_times(self._source)
-        self._use_record(self._create_record(self._source, self._saved_record))
+        record = self._create_record(self._source, self._saved_record)
+        is_inherited = store is None or store.has_inherited_roles or self._saved_record
+        self._use_record(record if is_inherited else record.revoke_trust())
         if isinstance(shard, GrowingShard):
             shard.prepare_sampler = self._prepare_record
 
@@ -88,7 +91,7 @@ class ShardSplit:
     def _prepare_record(self, source: CountedSource) -> None:
         """Runs on the scanner thread, because the whole job would wait for a delayed gradient."""
         previous = self._record
-        self._prepared = source, previous, self._get_next_record(source, previous)
+        self._prepared = source, previous, self._create_record(source, previous)
 
     def _get_next_record(
         self, source: CountedSource, previous: ValidationRecord
@@ -100,18 +103,23 @@ class ShardSplit:
         # The shard replaces or reports unreadable files when training reaches them.
         with suppress(GradmeshError):
             return self._create_record(source, previous)
-        return previous
+        return replace(previous, rows=b"", versions_digest=0)
 
     def _create_record(
         self, source: CountedSource, previous: ValidationRecord | None
     ) -> ValidationRecord:
         if not (self._store and isinstance(source, ShardSampler)):
             return self._collect_rows(source)
-        entries, times = list_entries(source.files, previous), source.window_rows.times
-        is_current = previous and (entries, times) == (previous.files, previous.times)
-        if previous and (is_current or not previous.is_trusted):
+        if previous and not previous.is_trusted:
             return previous
-        record = replace(self._collect_rows(source), files=entries, times=times)
+        fields: dict[str, Any] = {
+            "files": list_entries(source, previous),
+            "times": source.window_rows.times,
+            "versions_digest": compute_versions_digest(source),
+        }
+        if previous and previous == replace(previous, **fields):
+            return previous
+        record = replace(self._collect_rows(source), **fields)
         return track_changes(previous, record, source) if previous else record
 
     def _collect_rows(self, source: CountedSource) -> ValidationRecord:
@@ -139,7 +147,7 @@ class ShardSplit:
             self._is_reported = True
             self._store.report_unknown_roles(
                 "rows without an identifier may have changed their roles, because files were "
-                "replaced or the state directory was lost"
+                "replaced, the state directory was lost, or another worker has trained on them"
             )
 
 

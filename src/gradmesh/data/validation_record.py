@@ -5,7 +5,7 @@ for rows that have no other identity than their number in a file.
 """
 
 import logging
-from collections.abc import Sequence
+from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -25,15 +25,21 @@ from gradmesh.storage.files import write_atomically
 _FILE_NAME = "validation.bin"
 _CHECKSUM_BYTES = 8
 _TAIL_BYTES = 4096
+_BLOCK_BYTES = 8 << 20
 
 
 class FileEntry(Struct, frozen=True, array_like=True):
-    """`tail_digest` covers the bytes before `size`, so an append or a renaming preserves it."""
+    """The digests cover bytes before `size`, so an append or a renaming preserves them.
+
+    Attributes:
+        content_digest: That of all those bytes, or 0 if they were not read.
+    """
 
     name: str
     size: int = 0
     modified_ns: int = 0
     tail_digest: int = 0
+    content_digest: int = 0
 
 
 class ValidationRecord(Struct, frozen=True):
@@ -42,6 +48,7 @@ class ValidationRecord(Struct, frozen=True):
     Attributes:
         has_renumbered_rows: Whether a file was added whose rows have only their numbers.
         has_removed_files: Whether a file is gone, whose rows may be in such an added one.
+        versions_digest: Identifies the versions that `rows` are from. `files` can be newer.
     """
 
     rows: bytes
@@ -52,6 +59,7 @@ class ValidationRecord(Struct, frozen=True):
     has_removed_files: bool = False
     times: TimeRange = ALL_TIMES
     has_weights: bool = False
+    versions_digest: int = 0
 
     @property
     def is_trusted(self) -> bool:
@@ -67,11 +75,13 @@ class ValidationStore:
 
     Attributes:
         has_original_roles: Whether a worker that has trained, and lost its record, can validate.
+        has_inherited_roles: Whether the rows have the roles that they had at any earlier worker.
     """
 
     directory: Path
     write_event: EventWriter
     has_original_roles: bool = True
+    has_inherited_roles: bool = True
 
     def load_record(self) -> ValidationRecord | None:
         """A damaged record counts as a lost one."""
@@ -95,39 +105,57 @@ class ValidationStore:
         self.write_event("validation_disabled", message, logging.WARNING)
 
 
-def list_entries(
-    files: Sequence[DataFile], previous: ValidationRecord | None
-) -> tuple[FileEntry, ...]:
+def list_entries(sampler: ShardSampler, previous: ValidationRecord | None) -> tuple[FileEntry, ...]:
     known = {(e.name, e.size, e.modified_ns): e for e in previous.files} if previous else {}
 
     def create_entry(file: DataFile) -> FileEntry:
-        with translate_os_errors(file.path), suppress_absence():
+        with translate_os_errors(file.path), suppress_absence(), suppress(PermissionError):
             status = file.path.stat()
             size = status.st_size if file.byte_count is None else file.byte_count
             key = _get_entry_name(file), size, status.st_mtime_ns
-            return known.get(key) or FileEntry(*key, _read_tail_digest(file, size))
+            entry = known.get(key) or FileEntry(*key, _read_tail_digest(file, size))
+            if sampler.needs_content_digests and not entry.content_digest:
+                return replace(entry, content_digest=_read_content_digest(file, size))
+            return entry
         return FileEntry(file.name)
 
-    return tuple(map(create_entry, files))
+    return tuple(map(create_entry, sampler.files))
+
+
+def compute_versions_digest(sampler: ShardSampler) -> int:
+    versions = [
+        (file.name, file.modified_ns, file.compute_table_digest()) for file in sampler.files
+    ]
+    return xxhash.xxh3_64_intdigest(ascii(versions).encode())
 
 
 def track_changes(
     previous: ValidationRecord, record: ValidationRecord, sampler: ShardSampler
 ) -> ValidationRecord:
     """Return `record`, which is that of `sampler`, with the flags that follow from `previous`."""
-    old, new = ([replace(e, modified_ns=0) for e in r.files] for r in (previous, record))
-    files = dict(zip(new, sampler.files, strict=True))
-    added, removed = set(new).difference(old), set(old).difference(new)
-    if old == new and record.times == previous.times and record.rows != previous.rows:
-        # An edit has preserved the size and the tail of some file.
-        added, removed = set(new), set(old)
-    else:
-        by_name, by_tail = {e.name: e for e in added}, {e.tail_digest: e for e in added}
-        for entry in list(removed):
-            successor = by_tail.get(entry.tail_digest) or by_name.get(entry.name)
-            if successor and _read_tail_digest(files[successor], entry.size) == entry.tail_digest:
+    old, new = ([(e.name, e.size, e.tail_digest) for e in r.files] for r in (previous, record))
+    has_same_rows = (old, previous.times, previous.rows) == (new, record.times, record.rows)
+    files = dict(zip(record.files, sampler.files, strict=True))
+
+    def has_same_roles(entry: FileEntry, successor: FileEntry) -> bool:
+        file = files[successor]
+        if replace(successor, name=entry.name, content_digest=entry.content_digest) == entry:
+            return True
+        if _read_tail_digest(file, entry.size) != entry.tail_digest:
+            return False
+        # An edit of one label, which keeps the size and the tail, renumbers all later rows.
+        if entry.content_digest:
+            return _read_content_digest(file, entry.size) == entry.content_digest
+        return has_same_rows or sampler.has_row_identity(file)
+
+    added, removed = set(files).difference(previous.files), set(previous.files).difference(files)
+    by_name, by_tail = {e.name: e for e in added}, {e.tail_digest: e for e in added}
+    for entry in list(removed):
+        for successor in filter(None, (by_name.get(entry.name), by_tail.get(entry.tail_digest))):
+            if has_same_roles(entry, successor):
                 removed.remove(entry)
                 added.discard(successor)
+                break
     return replace(
         record,
         has_renumbered_rows=previous.has_renumbered_rows
@@ -151,3 +179,12 @@ def _read_tail_digest(file: DataFile, size: int) -> int:
         tail = read_range(file.path, max(size - _TAIL_BYTES, 0), size)
         return xxhash.xxh3_64_intdigest(tail + _compute_mask_digest(file).encode())
     return 0
+
+
+def _read_content_digest(file: DataFile, size: int) -> int:
+    digest = xxhash.xxh3_64()
+    with translate_os_errors(file.path), suppress_absence(), file.path.open("rb") as stream:
+        while size and (block := stream.read(min(size, _BLOCK_BYTES))):
+            digest.update(block)
+            size -= len(block)
+    return digest.intdigest()

@@ -111,10 +111,10 @@ def parse_labels(column: Column, *, may_be_missing: bool = False) -> NDArray[np.
     return labels.astype(np.float32)
 
 
-def parse_weights(column: Column) -> NDArray[np.float32]:
+def parse_weights(column: Column, *, may_be_missing: bool = False) -> NDArray[np.float32]:
     weights = parse_numbers(column)
     problem = "data.weight_column is missing, infinite or negative; write a number of at least 0"
-    _reject_rows(column, ~(weights >= 0), problem)
+    _reject_rows(column, weights < 0 if may_be_missing else ~(weights >= 0), problem)
     return weights.astype(np.float32)
 
 

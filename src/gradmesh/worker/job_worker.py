@@ -15,6 +15,7 @@ from gradmesh.arrays import FloatVector
 from gradmesh.data.batch import BatchSource
 from gradmesh.data.config import DataConfig
 from gradmesh.data.growing_shard import GrowingShard, get_latest_sampler
+from gradmesh.data.row_roles import RowRoles
 from gradmesh.data.sampler import ShardSampler
 from gradmesh.data.validation import CountedSource, Split
 from gradmesh.data.validation_record import ValidationStore
@@ -28,8 +29,17 @@ from gradmesh.provisioning.initial_model import read_initial_parameters
 from gradmesh.provisioning.kit import Kit
 from gradmesh.provisioning.manifest import Manifest
 from gradmesh.provisioning.profiles import describe_tensors
-from gradmesh.provisioning.shard_identity import check_own_shard, save_shard_record
-from gradmesh.provisioning.validation_split import create_row_roles, split_shard
+from gradmesh.provisioning.shard_identity import (
+    check_own_shard,
+    matches_latest_start,
+    save_shard_record,
+)
+from gradmesh.provisioning.validation_split import (
+    create_row_roles,
+    find_role_row_count,
+    has_inherited_roles,
+    split_shard,
+)
 from gradmesh.threads import DaemonExecutor
 from gradmesh.training.defaults import resolve_gradient_floor
 from gradmesh.training.factory import create_trainer
@@ -43,11 +53,9 @@ from gradmesh.worker.model_output import MODEL_FILE_NAME, save_trained_model
 from gradmesh.worker.process import run_learner
 from gradmesh.worker.publication import TrainedModel
 from gradmesh.worker.scoring_learner import ScoringLearner
-from gradmesh.worker.shard_learner import ShardLearner
+from gradmesh.worker.shard_learner import MAX_UNAPPLIED_ROUNDS, ShardLearner
 from gradmesh.worker.shard_monitor import ShardMonitor
 
-# A process reads at most this many rounds beyond the data position of its stored version.
-_MAX_UNAPPLIED_ROUNDS = 3
 _CACHE_DIRECTORY_NAME = "cache"
 _SEED_STRIDE = 2**16
 
@@ -98,7 +106,8 @@ def run_worker(
             event_log.write_event,
             accept_new_data=accept_new_data,
         )
-        roles = create_row_roles(manifest, kit.get_row_count(index))
+        role_row_count = find_role_row_count(logged_kit, index)
+        roles = create_row_roles(manifest, role_row_count)
         create = partial(
             create_sampler,
             manifest,
@@ -108,7 +117,7 @@ def run_worker(
             roles=roles,
             config=config,
         )
-        shard = _open_shard(manifest, config, create, data_path, state_directory, event_log)
+        shard = _open_shard(manifest, create, data_path, state_directory, event_log, config, roles)
         with _close_on_thread(shard), ExitStack() as stack:
             # A shard that does not fit the encoding must fail before the worker joins.
             shard.read_batch(step_index)
@@ -118,14 +127,23 @@ def run_worker(
                     f"{data_path} has no rows, but worker {index} was provisioned with "
                     f"{row_count:,}; mount or restore its shard, and start it again"
                 )
+            signed_shard = logged_kit.get_signed_shards(with_former_members=True)[index]
+            has_signed_files = shard_record.accepted_digests.issuperset(signed_shard.fingerprint)
+            if isinstance(shard, GrowingShard) and shard.has_history:
+                has_lost_rows = shard.has_recently_removed_files()
+            else:
+                has_lost_rows = not (
+                    has_signed_files or matches_latest_start(data_path, state_directory)
+                )
             save_shard_record(state_directory, shard_record)
-            signed_digests = logged_kit.get_signed_shards(with_former_members=True)[
-                index
-            ].fingerprint
-            has_signed_files = shard_record.accepted_digests.issuperset(signed_digests)
-            store = ValidationStore(state_directory, event_log.write_event, has_signed_files)
+            store = ValidationStore(
+                state_directory,
+                event_log.write_event,
+                has_signed_files,
+                roles is None or has_inherited_roles(logged_kit, index, data_path),
+            )
             initial = create_model() if manifest.initial_digest else None
-            split = split_shard(manifest, shard, row_count, store) if roles else None
+            split = split_shard(manifest, shard, role_row_count, store) if roles else None
             learner = create_worker_learner(manifest, trainer, split or shard, row_count, initial)
             if split:
                 batch_size = manifest.job.training.batch_size
@@ -138,7 +156,14 @@ def run_worker(
                 shard.start_scanning(manifest.job.data.rescan_seconds)
             monitor = ShardMonitor(logged_kit, index, membership, shard_record.shard_id)
             stack.callback(monitor.close)
-            yield ShardLearner(learner, shard, manifest.job.data, membership.overrides, monitor)
+            yield ShardLearner(
+                learner,
+                shard,
+                manifest.job.data,
+                membership.overrides,
+                monitor,
+                has_lost_rows=has_lost_rows,
+            )
 
     return run_learner(
         kit,
@@ -235,11 +260,12 @@ def _close_on_thread(shard: ShardSampler | GrowingShard) -> Iterator[None]:
 
 def _open_shard(
     manifest: Manifest,
-    config: DataConfig,
     create: Callable[..., ShardSampler],
     path: Path,
     state_directory: Path,
     event_log: EventLog,
+    config: DataConfig | None = None,
+    roles: RowRoles | None = None,
 ) -> ShardSampler | GrowingShard:
     cache_directory = state_directory / _CACHE_DIRECTORY_NAME
     if not is_directory(path):
@@ -251,6 +277,7 @@ def _open_shard(
         state_directory,
         cache_directory,
         event_log.write_event,
-        _MAX_UNAPPLIED_ROUNDS * manifest.create_protocol_settings().local_steps,
+        MAX_UNAPPLIED_ROUNDS * manifest.create_protocol_settings().local_steps,
         config,
+        roles,
     )

@@ -21,6 +21,8 @@ from gradmesh.worker.scoring_learner import ScoringLearner
 from gradmesh.worker.shard_monitor import ShardMonitor
 
 _MAX_LISTED_FILES = 10
+# A process reads at most this many rounds beyond the data position of its stored version.
+MAX_UNAPPLIED_ROUNDS = 3
 
 
 class ShardLearner(LearnerWrapper):
@@ -29,6 +31,7 @@ class ShardLearner(LearnerWrapper):
     Args:
         config: That of the manifest.
         overrides: Those with which `shard` was opened.
+        has_lost_rows: Whether `shard` may lack rows that an earlier process has trained on.
     """
 
     def __init__(
@@ -38,13 +41,17 @@ class ShardLearner(LearnerWrapper):
         config: DataConfig,
         overrides: Overrides | None = None,
         monitor: ShardMonitor | None = None,
+        *,
+        has_lost_rows: bool = False,
     ) -> None:
         super().__init__(learner)
         self._shard = shard
         self._monitor = monitor
         self._job_config, self._config = config, override_table(config, "data", overrides or {})
-        # The cursor at which the window last shrank. Its gradient can be requested again.
-        self._shrink_index: int | None = None
+        # The job may have counted the first cursors from an earlier process, and so ignores them.
+        self._pending_report_count = MAX_UNAPPLIED_ROUNDS + 1 if has_lost_rows else 0
+        # The latest cursor with `has_expired_rows`. Its gradient can be requested again.
+        self._reported_index: int | None = None
 
     @property
     def rejected_files(self) -> tuple[str, ...]:
@@ -54,25 +61,32 @@ class ShardLearner(LearnerWrapper):
         )
 
     def compute_gradient(self, task: GradientTask) -> Gradient:
-        shard = self._shard
+        shard, has_lost_rows = self._shard, False
         if self._job_config.time_column:
             config = override_table(self._job_config, "data", task.overrides)
-            if (
+            has_lost_rows = (
                 config.window_seconds < self._config.window_seconds
                 or config.label_delay_seconds > self._config.label_delay_seconds
-            ):
-                self._shrink_index = task.step_index
+            )
             self._config = config
             shard.update_config(config)
         gradient = self._learner.compute_gradient(task)
         steps = range(task.step_index, gradient.next_step_index)
-        has_lost_rows = self._shrink_index == task.step_index or (
-            isinstance(shard, GrowingShard) and shard.has_removed_files(steps)
+        has_lost_rows |= isinstance(shard, GrowingShard) and shard.has_removed_files(steps)
+        is_repeated = task.step_index == self._reported_index
+        if has_lost_rows and not is_repeated:
+            self._pending_report_count = max(self._pending_report_count, 1)
+        # A gradient without values reports nothing, so the next one with values does.
+        is_reported = gradient.values is not None and (
+            is_repeated or self._pending_report_count > 0
         )
+        if is_reported:
+            self._reported_index = task.step_index
+            self._pending_report_count -= not is_repeated
         return dataclasses.replace(
             gradient,
             rejected_file_count=len(self.rejected_files),
-            has_expired_rows=gradient.values is not None and has_lost_rows,
+            has_expired_rows=is_reported,
         )
 
     def is_shard_replaced(self) -> bool:

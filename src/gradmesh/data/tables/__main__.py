@@ -8,7 +8,7 @@ from pathlib import Path
 import msgspec
 
 from gradmesh.data.tables.snapshot import Snapshot, SnapshotResult
-from gradmesh.errors import InputError, find_os_error, is_path_error
+from gradmesh.errors import InputError, find_os_error, is_io_error, is_path_error
 
 # The two forms in which Rust prints an errno.
 _RUST_ERROR_NUMBER = re.compile(r"\(os error ([0-9]+)\)|Os \{ code: ([0-9]+)")
@@ -24,6 +24,8 @@ def read_snapshot(module_name: str, root: Path) -> SnapshotResult:
     except MemoryError:
         raise
     except Exception as error:
+        if isinstance(error, InputError) and is_io_error(error):
+            return (str(error),)
         if error_number := _find_io_error(error):
             return error_number
         if isinstance(error, InputError):

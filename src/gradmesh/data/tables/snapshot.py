@@ -5,6 +5,7 @@ workers, and its memory would stay in each of them. Imports neither NumPy nor Py
 """
 
 import os
+import signal
 import subprocess
 import sys
 import time
@@ -38,6 +39,9 @@ class TableFormat(NamedTuple):
 ICEBERG_METADATA_SUFFIX = ".metadata.json"
 # One command lists a table several times, and a catalog's commit changes no file.
 CATALOG_CACHE_SECONDS = 5.0
+# For each call to a catalog, and for reading a whole log, which can list millions of files.
+CATALOG_TIMEOUT_SECONDS = 60.0
+_READ_TIMEOUT_SECONDS = 1800.0
 _ICEBERG = TableFormat(
     "Iceberg",
     "iceberg",
@@ -91,8 +95,8 @@ class Snapshot(Struct):
     is_from_catalog: bool = False
 
 
-# A message for an invalid table, or the errno of an I/O error.
-SnapshotResult = Snapshot | str | int
+# A message for an invalid table, the errno of an I/O error, or the message of a temporary one.
+SnapshotResult = Snapshot | str | int | tuple[str]
 
 # The hash of the log, the time of the read, and its result.
 _cached_snapshots: dict[Path, tuple[int, float, Snapshot]] = {}
@@ -190,9 +194,17 @@ def _hash_logs(root: Path) -> int:
 def _read_snapshot(root: Path, table_format: TableFormat) -> Snapshot:
     prefix = f"{root}: cannot read the {table_format.title} table"
     command = [sys.executable, "-P", "-m", __package__, table_format.module_name, str(root)]
+    result: SnapshotResult
     try:
-        output = subprocess.run(command, stdin=subprocess.DEVNULL, capture_output=True).stdout
-        result: SnapshotResult = msgspec.msgpack.decode(output, type=SnapshotResult)
+        process = subprocess.run(
+            command, stdin=subprocess.DEVNULL, capture_output=True, timeout=_READ_TIMEOUT_SECONDS
+        )
+        if process.returncode == -signal.SIGALRM:
+            result = (f"its catalog gave no answer in {CATALOG_TIMEOUT_SECONDS:g} s; check it",)
+        else:
+            result = msgspec.msgpack.decode(process.stdout, type=SnapshotResult)
+    except subprocess.TimeoutExpired:
+        result = (f"reading its log took over {_READ_TIMEOUT_SECONDS:g} s; check its file system",)
     except (OSError, msgspec.DecodeError):
         raise GradmeshError(
             f"{prefix}: the process that reads its log failed; check the limits on memory and "
@@ -201,6 +213,8 @@ def _read_snapshot(root: Path, table_format: TableFormat) -> Snapshot:
     if isinstance(result, int):
         cause = OSError(result, os.strerror(result))
         raise ReadError(f"{prefix}: {cause.strerror}; check its file system", cause)
+    if isinstance(result, tuple):
+        raise ReadError(f"{prefix}: {result[0]}", TimeoutError())
     if isinstance(result, str):
         raise InputError(f"{prefix}: {result}")
     return result
