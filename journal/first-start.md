@@ -18,4 +18,4 @@ They were compared by reasoning, since no measurement bears on it.
 **Cost.** On several machines, a new job with a member that is down waits until the operator waives that member. An added worker counts as unverified
 until it has caught up, so a job that is barely a quorum with it waits for the absent members too. An earlier decision had avoided both waits, at the price of the lost rounds.
 
-**What remains.** The issuing machine keeps the markers of workers that started elsewhere, until it reboots. A quorum of those, started there, would count as new.
+The issuing machine kept the markers of workers that started elsewhere. starts-that-looked-new-or-intact.md has the fix.

@@ -19,7 +19,8 @@ from gradmesh.protocol import read_checkpoint, read_stored_state
 from gradmesh.provisioning.kit import read_manifest
 from gradmesh.provisioning.profiles import describe_tensors
 from gradmesh.simulation.simulated_disk import SimulatedCrash, SimulatedDisk
-from gradmesh.storage.counter import CommitCounter
+from gradmesh.storage.counter import CommitCounter, consume_first_start
+from gradmesh.storage.segments import get_segment_name
 from gradmesh.storage.store import DiskStore, ReadOnlyStore
 from gradmesh.worker.job_worker import create_checked_trainer
 from tests.compatibility.archives import create_context, extract_job, read_files, read_start
@@ -107,6 +108,7 @@ def upgrade_disk(disk, context, owner):
 
 
 @pytest.mark.parametrize(("name", "release"), [("fraud_run", "0.3.0"), ("absence_run", "0.5.0")])
+@pytest.mark.usefixtures("private_tmpfs")
 def test_a_conversion_survives_a_power_loss_at_any_write(workspace, name, release):
     extract_job(name, release)
     expected, context = read_start("run/workers/0")[0], create_context("run/workers/0")
@@ -121,7 +123,7 @@ def test_a_conversion_survives_a_power_loss_at_any_write(workspace, name, releas
         outcomes.add(any(ReadOnlyStore(disk).iterate_records()))
 
         hard_state = upgrade_disk(disk, context, owner).hard_state
-        assert hard_state == replace(expected.hard_state, is_trusted=release == "0.3.0")
+        assert hard_state == replace(expected.hard_state, is_trusted=False)
         for checkpoint in expected.head.plan.list_certified_checkpoints():
             assert read_checkpoint(ReadOnlyStore(disk), checkpoint).entry == checkpoint.entry
         for path, content in read_files("run/workers/0").items():
@@ -161,3 +163,19 @@ def test_an_export_of_an_old_log_has_the_position_of_its_model(
     trained = gradmesh.export_model("run", "model.safetensors")
 
     assert trained.position == trained.round > 0
+
+
+@pytest.mark.usefixtures("private_tmpfs")
+def test_only_the_first_upgrade_of_a_whole_run_trusts_a_gossip_log(workspace):
+    extract_job("fraud_run")
+    context, run = create_context("run/workers/0"), RunDirectory(Path("run").absolute())
+    owner = read_start("run/workers/0")[0].hard_state.owner
+
+    def is_trusted_after_launch():
+        consume_first_start(owner.job_id, 0)
+        with open_run(Path("job.toml"), run):
+            return upgrade_disk(copy_log("run/workers/0"), context, owner).hard_state.is_trusted
+
+    assert is_trusted_after_launch()
+    Path("run/workers/1", get_segment_name(0)).touch()
+    assert not is_trusted_after_launch()

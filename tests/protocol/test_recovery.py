@@ -368,22 +368,6 @@ def test_a_worker_that_is_added_beside_a_dead_one_completes_the_quorum():
     assert_resumes(simulator, [1, 2, 3], 29)
 
 
-@pytest.mark.xfail(strict=True, reason="no other member that it knows could have its rounds")
-def test_the_only_provisioned_worker_waits_without_its_disk_and_its_amendments():
-    simulator = start_job(1)
-    for index in (1, 2):
-        amend_job(simulator, "add", index)
-    run_to_position(simulator, 20)
-    stop_workers(simulator, [0], DiskLoss)
-    isolate_workers(simulator, [0])
-    simulator.workers[0]._amendment_count = 0
-
-    start_workers(simulator, [0])
-
-    simulator.queue.run_for(1)
-    assert simulator.workers[0].get_position() is None
-
-
 def test_the_others_report_the_last_published_round_of_a_dead_worker():
     simulator = start_job(3)
     index = (find_leader(simulator) + 1) % 3

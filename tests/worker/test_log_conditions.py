@@ -45,7 +45,12 @@ def test_only_the_latest_log_on_the_same_machine_is_intact(workspace):
     assert train_briefly(workspace, [0]) == "unverified"
     shutil.rmtree("state")
     mark_first_start(job_id, 0)
-    assert train_briefly(workspace, [0]) == "unverified"
+    worker = start_worker(workspace, 0)
+    wait_for_status(workspace, lambda status: status.term.required_workers == (0,))
+    assert next(iter(read_event_messages(Path("state/0"), "start"))).endswith("unverified")
+    gradmesh.waive_workers("kits", [0])
+    wait_for_status(workspace, lambda status: status.workers[0].round)
+    stop_workers(workspace, [worker])
 
 
 def test_a_first_start_needs_the_deletion_of_its_marker(workspace, monkeypatch):
@@ -117,3 +122,10 @@ def test_a_worker_replaces_damaged_checkpoints_from_its_peers(workspace):
 
     assert "base of its log" in next(iter(read_event_messages(Path("state/2"), "lost_commits")))
     assert len({Path(f"state/{i}/model.safetensors").read_bytes() for i in range(3)}) == 1
+
+
+def test_a_kit_that_can_start_on_another_machine_gets_no_marker(workspace):
+    site = '[[sites]]\nname = "east"\nworkers = 2\naddresses = ["127.0.0.1:1", "east.invalid:1"]\n'
+    gradmesh.provision_job(workspace.create_weight_job([2, 2], 20, site), Path("kits"))
+
+    assert not any(consume_first_start(read_manifest(Path("kits")).job_id, i) for i in range(2))

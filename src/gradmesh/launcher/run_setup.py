@@ -19,11 +19,14 @@ from gradmesh.job import Job, parse_job
 from gradmesh.launcher.run_comparison import check_run
 from gradmesh.migration.jobs import convert_document
 from gradmesh.paths import path_exists
-from gradmesh.provisioning.kit import read_manifest
+from gradmesh.provisioning.kit import load_kit, read_manifest
 from gradmesh.provisioning.preflight import JobPlan, check_job
 from gradmesh.provisioning.provision import write_kits
+from gradmesh.storage.counter import mark_first_start
+from gradmesh.storage.disk import DirectoryReader
 from gradmesh.storage.files import create_directory, write_atomically
 from gradmesh.storage.lock import DirectoryLock, DirectoryLockedError
+from gradmesh.storage.segments import list_segment_numbers
 
 
 @contextmanager
@@ -48,10 +51,21 @@ def open_run(job_path: Path, run: RunDirectory, *, has_faults: bool = False) -> 
             _create_run(job_path, document, plan, run, has_faults)
         else:
             check_run(job_path, document, job, run)
+            _mark_first_starts(run)
         run.process_table.header["is_stop_requested"] = False
         yield job
     finally:
         lock.release()
+
+
+def _mark_first_starts(run: RunDirectory) -> None:
+    """A run has all state directories, so no worker has voted if none of them has a segment."""
+    kit = load_kit(run.kits_directory)
+    indexes = range(kit.create_membership().index_count)
+    readers = (DirectoryReader(run.get_state_directory(index)) for index in indexes)
+    if not any(list_segment_numbers(reader.list_names()) for reader in readers):
+        for index in indexes:
+            mark_first_start(kit.manifest.job_id, index)
 
 
 def _create_run(

@@ -30,7 +30,7 @@ from gradmesh.protocol import (
     create_stored_state,
     read_stored_state,
 )
-from gradmesh.storage.counter import CommitCounter
+from gradmesh.storage.counter import CommitCounter, has_first_start_marker
 from gradmesh.storage.disk import DirectoryReader, Disk, ReadableDisk
 from gradmesh.storage.segments import CorruptLogError, list_segment_numbers
 from gradmesh.storage.store import DiskStore, ReadOnlyStore
@@ -59,10 +59,12 @@ def upgrade_directory(
         )
     if old and (hard_state := _plan_hard_state(old, ReadOnlyStore(disk), context)):
         owner = msgspec.structs.replace(old.owner, parameter_count=len(create_model()))
-        # A worker may refuse the others' gossip versions, so that start must not need every vote.
+        # Only the marker tells a first upgrade from that of a restored backup. With it, the start
+        # does not need the vote of a worker that refuses the others' gossip versions.
         store = DiskStore(disk, counter)
         may_be_old_copy = files.damage or (counter.value and not store.is_intact)
-        is_trusted = isinstance(old.version, GossipVersion) and not may_be_old_copy
+        is_first = has_first_start_marker(context.manifest.job_id, index) and not may_be_old_copy
+        is_trusted = isinstance(old.version, GossipVersion) and is_first
         hard_state = msgspec.structs.replace(hard_state, owner=owner, is_trusted=is_trusted)
         _write_log(store, old.version, hard_state, context)
         events.append(Log("upgrade", f"converted an earlier release's log at round {old.round}"))

@@ -5,6 +5,7 @@ from msgspec.structs import replace
 from gradmesh.arrays import FloatVector
 from gradmesh.protocol.consensus.certificates import Verifier
 from gradmesh.protocol.consensus.members import Membership
+from gradmesh.protocol.consensus.quorums import is_result_confirmed
 from gradmesh.protocol.consensus.roster import Rosters
 from gradmesh.protocol.consensus.terms import Election
 from gradmesh.protocol.outbox import Outbox
@@ -119,7 +120,13 @@ class Components:
     @property
     def reported_round(self) -> int | None:
         """The round that clients may see. It is None while the disk may be an old copy."""
-        return self.job_log.durable_round if self.voter.is_trusted or self.is_finished else None
+        is_current = self.voter.is_trusted or (
+            self.is_finished
+            and is_result_confirmed(
+                self.completion.finished_mask, self.index, self.election.roster.mask
+            )
+        )
+        return self.job_log.durable_round if is_current else None
 
     @property
     def is_over(self) -> bool:

@@ -128,6 +128,13 @@ class RoundKeeper:
         roles, context, network = self.roles, self.roles.inbox.context, parts.settings.network
         if parts.is_over:
             parts.is_stopping = parts.completion.may_exit(context.roster, parts.links, now)
+            if parts.is_stopping and parts.reported_round is None:
+                message = (
+                    "too few members have confirmed the end of the job, and this state directory "
+                    "may be an old copy; if the job has been extended, its model is superseded: "
+                    "start this worker again while the others run"
+                )
+                parts.emit(Log("unconfirmed_result", message, is_warning=True))
             if parts.is_final:
                 return
         elif parts.index in parts.membership.former_members:

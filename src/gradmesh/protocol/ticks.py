@@ -6,7 +6,6 @@ from dataclasses import dataclass
 from gradmesh.protocol.components import Components
 from gradmesh.protocol.reduce.deadlines import scale_time
 from gradmesh.protocol.rounds import RoundKeeper
-from gradmesh.protocol.wire.masks import decode_mask
 
 TICKS_PER_TIMEOUT = 8
 
@@ -83,7 +82,4 @@ class Ticker:
         )
         roles.watchdog.check_parent(parts.log.head, inbox.context.present_mask, now)
         if parts.waits.is_waiting:
-            required_mask = decode_mask(parts.waits.state.required)
-            parts.notices.check_remaining_members(
-                roster, parts.discovery.reachable_mask, required_mask
-            )
+            parts.notices.check_remaining_members(roster, parts.discovery.reachable_mask)

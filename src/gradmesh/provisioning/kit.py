@@ -20,6 +20,7 @@ from gradmesh.paths import path_exists, read_file
 from gradmesh.protocol import Amendment, Membership
 from gradmesh.provisioning.initial_model import link_initial_parameters
 from gradmesh.provisioning.manifest import AmendmentRecord, Manifest, verify_document
+from gradmesh.provisioning.topology import is_single_machine
 from gradmesh.storage.counter import mark_first_start
 from gradmesh.storage.files import write_atomically
 from gradmesh.transport.certificates import Credentials, get_identity, load_private_key
@@ -94,7 +95,8 @@ def write_kit(directory: Path, kit: Kit) -> None:
     credentials = kit.credentials
     write_atomically(directory / PRIVATE_KEY_FILE_NAME, credentials.private_key_pem, PRIVATE_MODE)
     write_atomically(directory / CERTIFICATE_FILE_NAME, credentials.certificate_pem)
-    if kit.index is not None:
+    # Otherwise the marker would outlast a first start on another machine.
+    if kit.index is not None and is_single_machine(kit.manifest.members):
         mark_first_start(kit.manifest.job_id, kit.index)
     if kit.signed_amendments:
         write_amendments(directory, kit.signed_amendments)

@@ -1,5 +1,6 @@
 """The sites and members that a job file describes. Messages do not name the file."""
 
+import ipaddress
 from collections import Counter
 from collections.abc import Iterable
 from typing import NoReturn
@@ -95,6 +96,18 @@ def parse_address(address: str, key: str = "address") -> tuple[str, int]:
 def parse_metrics_address(address: str) -> tuple[str, int]:
     """Split "host:port". A port alone is on loopback, because scrapes are not authenticated."""
     return parse_address(f"127.0.0.1:{address}" if address.isdigit() else address, "--metrics")
+
+
+def is_loopback(host: str) -> bool:
+    try:
+        return ipaddress.ip_address(host).is_loopback
+    except ValueError:
+        return host == "localhost"
+
+
+def is_single_machine(members: Iterable[Member]) -> bool:
+    """Return whether no member has an address that a worker on another machine could dial."""
+    return all(is_loopback(parse_address(m.address)[0]) for m in members if m.address)
 
 
 def _check_worker_counts(job: Job, configs: tuple[SiteConfig, ...], worker_count: int) -> None:

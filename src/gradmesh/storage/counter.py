@@ -8,6 +8,7 @@ The same memory marks a worker that has never started, because a copy of its kit
 import os
 import stat
 import struct
+from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 
@@ -72,17 +73,25 @@ def delete_counter(job_id: str, index: int) -> None:
 
 
 def mark_first_start(job_id: str, index: int) -> None:
-    """Call it only when the worker's key is issued."""
+    """Call it only if the worker has never voted, and cannot start on another machine."""
     with suppress(OSError):
         _create_private_directory((path := _get_marker_path(job_id, index)).parent)
         path.touch()
 
 
+def has_first_start_marker(job_id: str, index: int) -> bool:
+    return _access_marker(job_id, index, Path.stat)
+
+
 def consume_first_start(job_id: str, index: int) -> bool:
     """Return True at most once, and only on the machine that called `mark_first_start`."""
+    return _access_marker(job_id, index, Path.unlink)
+
+
+def _access_marker(job_id: str, index: int, operation: Callable[[Path], object]) -> bool:
     try:
         _create_private_directory((path := _get_marker_path(job_id, index)).parent)
-        path.unlink()
+        operation(path)
     except OSError:
         return False
     return True

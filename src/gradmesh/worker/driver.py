@@ -252,8 +252,9 @@ class WorkerDriver(EndpointDriver):
         self.components.observer.observe_status(round_number := node.reported_round)
         self._quality_gossip.send_if_due()
         self.components.history_recorder.record_if_due(round_number)
-        if round_number is not None:
-            plan = node.committed_state.plan
+        # The launcher of a run has all amendments, so it needs no confirmation of the end.
+        if round_number is not None or node.is_finished:
+            plan, round_number = node.committed_state.plan, node.job_log.durable_round
             step_index, is_finished = plan.get_cursor(node.index), self.result is not None
             progress = WorkerProgress(
                 plan.position, round_number, step_index, node.loss, is_finished

@@ -1,9 +1,7 @@
 """How a worker finds its peers and shows its progress to the machine that it runs on."""
 
-import ipaddress
-
 from gradmesh.protocol import Member
-from gradmesh.provisioning.topology import parse_address
+from gradmesh.provisioning.topology import is_loopback, parse_address
 from gradmesh.transport.handshake import Address
 from gradmesh.worker.load import Clock
 from gradmesh.worker.publication import WorkerProgress
@@ -38,7 +36,7 @@ class WorkerHost:
         it is a loopback address.
         """
         address = self.get_address(member)
-        if self._listen_address or address is None or _is_loopback(address[0]):
+        if self._listen_address or address is None or is_loopback(address[0]):
             return self._listen_address or address
         return _ALL_INTERFACES, address[1]
 
@@ -53,10 +51,3 @@ class WorkerHost:
 
     def report_progress(self, progress: WorkerProgress | None, now: float) -> None:
         """Called after every commit and timer, with None until the worker has caught up."""
-
-
-def _is_loopback(host: str) -> bool:
-    try:
-        return ipaddress.ip_address(host).is_loopback
-    except ValueError:
-        return host == "localhost"

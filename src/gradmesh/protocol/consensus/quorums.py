@@ -51,7 +51,18 @@ def count_votes(
     for member_mask in rosters.list_member_masks(log.get_membership_version(log.head.index), term):
         if _may_contain_quorum(member_mask & ~trusted_mask, member_mask):
             required_mask |= member_mask & ~voter_mask & ~waived_mask
+    if not log.head.index and len(roster.members) == 1 and untrusted:
+        # It may have lost the amendments that added the others. A waiver delivers those too.
+        addressed_mask = create_mask(i for i, member in roster.members.items() if member.address)
+        required_mask |= addressed_mask & create_mask(untrusted) & ~waived_mask
     return VoteCount(roster.is_quorum(voter_mask), required_mask, waived_mask)
+
+
+def is_result_confirmed(finished_mask: int, index: int, member_mask: int) -> bool:
+    """Return whether no quorum can have extended the job, if worker `index` has forgotten that."""
+    unfinished_mask = member_mask & ~finished_mask
+    unknown_mask = (unfinished_mask | 1 << index) & member_mask
+    return not (unfinished_mask and _may_contain_quorum(unknown_mask, member_mask))
 
 
 def _may_contain_quorum(mask: int, member_mask: int) -> bool:

@@ -68,15 +68,13 @@ class NoticeBoard:
             if notice.kind == "lost_commits"
         ]
 
-    def check_remaining_members(
-        self, roster: Roster, running_mask: int, required_mask: int
-    ) -> None:
-        """Raise the failed workers' error if the others cannot continue without them."""
+    def check_remaining_members(self, roster: Roster, running_mask: int) -> None:
+        """Raise the failed workers' error if the others cannot continue, even after a waiver."""
         failed_mask = self.find_workers("diverged") | self.find_workers("failed")
         failed_mask &= roster.mask & ~running_mask
         mask, indexes = roster.mask & ~failed_mask, list_indexes(failed_mask)
-        is_enough = roster.is_quorum(mask) and not failed_mask & required_mask
-        if is_enough and any(roster.can_sign(term, mask) for term in range(roster.cycle_length)):
+        terms = range(roster.cycle_length)
+        if roster.is_quorum(mask) and any(roster.can_sign(term, mask) for term in terms):
             return
         if failed_mask & self.find_workers("diverged"):
             raise DivergenceError(

@@ -80,7 +80,7 @@ class Follower:
 
     def receive_offer(self, peer: int, offer: CheckpointOffer, now: float) -> None:
         entry = offer.checkpoint.entry
-        if not entry.is_newer_than(self._log.head):
+        if not self._supersedes_log(offer):
             return
         if offer.proof and offer.proof.header.checkpoint == offer.checkpoint:
             self._verifier.verify_header(offer.proof)
@@ -107,11 +107,9 @@ class Follower:
         self, sources: Iterable[Link], is_imminent: Callable[[EntryId], bool], now: float
     ) -> None:
         """`is_imminent` selects the checkpoints that this worker is about to save itself."""
-        head, files = self._log.head, self._files
+        files = self._files
         self._offers = {
-            peer: offer
-            for peer, offer in self._offers.items()
-            if offer.checkpoint.entry.is_newer_than(head)
+            p: offer for p, offer in self._offers.items() if self._supersedes_log(offer)
         }
         needed = [item for item in self.list_needed_checkpoints() if not is_imminent(item.entry)]
         files.fetch_checkpoints(needed, sources, now)
@@ -119,8 +117,15 @@ class Follower:
             if offer.checkpoint.digest in files.digests and not self._is_installing:
                 self._is_installing = True
                 read, install = partial(self._read_state, offer), self._install_checkpoint
-                self._emit(Compute("files", read, partial(install, peer, offer.checkpoint)))
+                self._emit(Compute("files", read, partial(install, peer, offer)))
         self._job_log.compact_log(files.digests.__contains__)
+
+    def _supersedes_log(self, offer: CheckpointOffer) -> bool:
+        """A head with a later term than the checkpoint may be on a branch that lacks it."""
+        log, entry, proof = self._log, offer.checkpoint.entry, offer.proof
+        is_missing = entry.index > log.committed_index and not log.has_entry(entry)
+        has_diverged = is_missing and proof is not None and proof.id.is_newer_than(log.head)
+        return has_diverged or entry.is_newer_than(log.head)
 
     def _read_state(self, offer: CheckpointOffer) -> JobState | Exception:
         try:
@@ -135,15 +140,15 @@ class Follower:
         return state
 
     def _install_checkpoint(
-        self, peer: int, checkpoint: CheckpointId, state: JobState | Exception, now: float
+        self, peer: int, offer: CheckpointOffer, state: JobState | Exception, now: float
     ) -> None:
-        self._is_installing = False
+        self._is_installing, checkpoint = False, offer.checkpoint
         if isinstance(state, Exception):
             self._files.delete_checkpoint(checkpoint.digest)
             if isinstance(state, ValueError):
                 self._offers.pop(peer, None)
                 self._emit(Log("invalid_message", f"worker {peer}: {state}", is_warning=True))
-        elif checkpoint.entry.is_newer_than(self._log.head):
+        elif self._supersedes_log(offer):
             self._job_log.replace_log(checkpoint, state)
             self._handle_head(now)
 

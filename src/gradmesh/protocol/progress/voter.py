@@ -44,6 +44,7 @@ class Voter:
             committer.update_state(is_trusted=False, is_new=condition == "new")
         self._was_trusted = committer.hard_state.is_trusted
         self._recovered_round = job_log.state.plan.round
+        self._max_voted_round = max(self._recovered_round, committer.hard_state.min_round)
         self._listing_term: int | None = None
         self._vote: Vote | None = None
         self._pending: list[_PendingVote] = []
@@ -55,15 +56,17 @@ class Voter:
     @property
     def is_trusted(self) -> bool:
         committer = self._committer
-        return self._was_trusted or (
-            committer.synced_count > 0 and committer.durable_state.is_trusted
-        )
+        is_durable = committer.synced_count > 0 and committer.durable_state.is_trusted
+        return committer.hard_state.is_trusted and (self._was_trusted or is_durable)
 
     def handle_head(self, membership: Membership) -> str | None:
         """Return a finding if the new head shows that the disk had lost commits."""
         state, committer = self._job_log.state, self._committer
         if not (header := state.header):
             return None
+        if self.is_starting and self._has_foreign_vote():
+            self._was_trusted = False
+            committer.update_state(is_trusted=False, is_new=False)
         if self._vote and self._vote.head == header.parent:
             self.is_starting &= not state.voter_mask >> self._job_log.owner.index & 1
         if committer.hard_state.is_trusted:
@@ -105,6 +108,7 @@ class Voter:
         if contribution and contribution is not self._logged:
             self._logged, self.loss = contribution, contribution.total.loss
             committer.write_contribution(contribution)
+        self._max_voted_round = max(self._max_voted_round, self._job_log.state.plan.round)
         self._vote, synced_count = vote, committer.request_sync()
         self._pending = [item for item in self._pending if item.synced_count < synced_count]
         self._pending.append(_PendingVote(synced_count, vote, vector))
@@ -116,6 +120,11 @@ class Voter:
             inbox.add_own_vote(vote, vector, now)
             if vote.total:
                 self.pushed_head = vote.head
+
+    def _has_foreign_vote(self) -> bool:
+        """Return whether the log has a vote from another copy of the disk, as after a move."""
+        rounds, index = self._job_log.state.ledger.workers["voted_round"], self._job_log.owner.index
+        return bool(index < len(rounds) and rounds[index] > self._max_voted_round)
 
     def _find_lost_commits(self, index: int, membership: Membership) -> str | None:
         """Entry `index` precedes the first one that has a vote of this process."""
