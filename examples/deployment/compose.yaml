@@ -16,6 +16,9 @@ services:
       # The path is the same inside, because its suffix selects the compression.
       - ${SHARD:?}:${SHARD:?}:ro
       - ${STATE:?}:/state
+      # The record of the last commit must outlast the container. Otherwise the worker's vote does
+      # not count at once after a restart.
+      - /dev/shm:/dev/shm
     init: true
     restart: on-failure
     stop_grace_period: 90s

@@ -161,6 +161,20 @@ def test_a_finished_worker_keeps_its_model_and_gives_it_to_the_others(
         np.testing.assert_equal(actual, expected)
 
 
+def test_a_finished_run_whose_workers_have_different_cursors_is_extended(workspace):
+    extract_job("fraud_run")
+    for index in range(3):
+        path = Path(f"finished/workers/{index}")
+        model = gradmesh.export_model(path, "former.safetensors").model
+        replace_gossip_state(path, model, step_index=1000 + index)
+    rounds = gradmesh.get_settings("finished")["training.rounds"] + 40
+
+    gradmesh.change_settings("finished", {"training.rounds": rounds})
+    workspace.run(*TRAIN[:-1], "finished")
+
+    assert gradmesh.export_model("finished", "extended.safetensors").position == rounds
+
+
 def test_a_module_with_buffers_resumes(workspace):
     pytest.importorskip("torch")
     progresses = extract_job("module_run")

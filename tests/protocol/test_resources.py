@@ -9,8 +9,10 @@ import pytest
 from msgspec.structs import replace
 
 from gradmesh.protocol import InfluenceConfig, Push
+from gradmesh.simulation.faults import Kill
 from gradmesh.simulation.weight_test import create_topology
 from tests.protocol.cluster import (
+    apply_fault,
     create_settings,
     create_simulator,
     find_leader,
@@ -18,6 +20,7 @@ from tests.protocol.cluster import (
     list_nodes,
     run_to_position,
 )
+from tests.protocol.operations import assert_resumes, start_job, start_workers, stop_workers
 
 
 def list_retained_objects(root):
@@ -57,3 +60,18 @@ def test_memory_and_logs_level_off_under_rerouting_with_one_worker_down():
         log_bytes = sum(disk.get_size(name) for disk in disks for name in disk.list_names())
         sizes.append([measure_retained_bytes(list_nodes(simulator)), log_bytes])
     np.testing.assert_array_less(sizes[1], 1.1 * np.array(sizes[0]))
+
+
+def test_restarts_without_a_quorum_do_not_lengthen_the_log():
+    simulator, sizes = start_job(3), []
+    stop_workers(simulator, [1, 2])
+    worker = simulator.workers[0]
+    for _ in range(10):
+        apply_fault(simulator, Kill(workers=(0,)), 0.1)
+        simulator.queue.run_for(1)
+        sizes.append([worker.disk.get_size(name) for name in sorted(worker.disk.list_names())])
+
+    assert sizes[-1] == sizes[1]
+    assert worker.log_condition == "intact"
+    start_workers(simulator, [1])
+    assert_resumes(simulator, [0, 1], 9)

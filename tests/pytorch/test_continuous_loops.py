@@ -3,6 +3,7 @@
 import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 import torch
@@ -10,8 +11,13 @@ from safetensors.torch import load_file
 from torch import nn
 
 import gradmesh
+from gradmesh.client.authority import open_authority, sign_amendment, store_amendments
+from gradmesh.client.cluster import open_cluster
 from gradmesh.client.steering import change_settings
+from gradmesh.provisioning.kit import write_amendments
 from gradmesh.pytorch import MeshOptimizer
+from gradmesh.worker.event_log import read_event_messages
+from gradmesh.worker.query_handler import Query
 from tests.provisioning.test_deployment import wait_for_members
 from tests.workspace import wait_until
 
@@ -80,3 +86,50 @@ def test_a_restarted_loop_is_exported_and_finished(provision_kits, workspace, mo
         torch.testing.assert_close(load_file("final.safetensors"), dict(tensors), rtol=0, atol=0)
     assert load_file("export.safetensors").keys() == tensors.keys()
     assert workspace.read_metadata("final.safetensors")["position"] == str(last_round)
+
+
+def train_counter(index, handle_end=lambda: None):
+    """Return the round in which the loop has ended."""
+    model = nn.ParameterDict({"total": torch.zeros(2)})
+    sgd = torch.optim.SGD(model.parameters(), RATE)
+    with MeshOptimizer(model, sgd, f"kits/worker-{index}", f"state-{index}") as optimizer:
+        while not optimizer.is_finished:
+            model["total"].neg().sum().backward()
+            optimizer.step()
+        handle_end()
+    return optimizer.round
+
+
+def provision_short_job(provision_kits, workspace, worker_count, network):
+    """Only a job that began as a continuous one can be extended. It ends in round 20."""
+    training = 'mode = "continuous"\nlocal_steps = 1\ndecay_rounds = 20'
+    provision_kits(workspace.path, worker_count, f"{training}\n[network]\n{network}")
+    with open_authority(workspace.path / "kits") as (cluster, authority):
+        kit = sign_amendment(cluster.kit, authority, "finish", cluster.membership.members[0])
+        store_amendments(cluster, kit.signed_amendments)
+    return kit.signed_amendments
+
+
+def test_a_restarted_loop_continues_if_a_peer_brings_an_extension(provision_kits, workspace):
+    amendments = provision_short_job(provision_kits, workspace, 2, "linger_seconds = 300")
+    with ThreadPoolExecutor(2) as executor:
+        assert list(executor.map(train_counter, range(2))) == [20, 20]
+        change_settings(workspace.path / "kits", {"rounds": 60})
+        write_amendments(Path("kits/worker-1"), amendments)
+        outdated = executor.submit(train_counter, 1)
+        wait_until(lambda: len(list(read_event_messages(Path("state-1"), "finished"))) == 2)
+
+        assert [train_counter(0), outdated.result()] == [60, 60]
+
+
+def test_a_worker_whose_loop_has_ended_exits_at_an_extension(provision_kits, workspace, caplog):
+    network = "liveness_timeout_seconds = 60\nstart_timeout_seconds = 200\nlinger_seconds = 300"
+    provision_short_job(provision_kits, workspace, 1, network)
+
+    def extend_job():
+        change_settings(workspace.path / "kits", {"rounds": 60})
+        cluster = open_cluster(workspace.path / "kits")
+        cluster.query_members(Query(cluster.kit.signed_amendments))
+
+    assert train_counter(0, extend_job) == 20
+    assert "run the program again" in caplog.text

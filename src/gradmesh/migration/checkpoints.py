@@ -35,7 +35,7 @@ from gradmesh.protocol import (
     write_checkpoint,
 )
 
-_FINAL_GOSSIP_RANK, _MIN_SIGNED_RANK, _FINAL_SIGNED_RANK = 2**44, 2**45, 2**61
+FINAL_GOSSIP_RANK, _MIN_SIGNED_RANK, _FINAL_SIGNED_RANK = 2**44, 2**45, 2**61
 _NUMBER_LIMIT, _TERM_LIMIT, _AMENDMENT_LIMIT = 2**28, 2**20, 2**12
 
 
@@ -51,8 +51,12 @@ _decode_attachment = create_checked_decoder(msgspec.msgpack.Decoder(_Attachment)
 def compute_rank(version: Version) -> int:
     """Return the entry index of its start checkpoint, which is higher for a newer version."""
     if isinstance(version, GossipVersion):
-        rank = version.position * MAX_WORKER_COUNT + version.index % MAX_WORKER_COUNT
-        return _FINAL_GOSSIP_RANK if version.is_final else rank
+        offset = version.index % MAX_WORKER_COUNT
+        if version.is_extended:
+            return FINAL_GOSSIP_RANK + (1 + version.round) * MAX_WORKER_COUNT + offset
+        return (
+            FINAL_GOSSIP_RANK if version.is_final else version.position * MAX_WORKER_COUNT + offset
+        )
     if version.is_final:
         return _FINAL_SIGNED_RANK
     amendment_count, term = divmod(version.header.term, TERMS_PER_VERSION)

@@ -5,6 +5,7 @@ them, and last a marker, which only saves later starts from reading the old log 
 """
 
 from collections.abc import Callable
+from contextlib import suppress
 from dataclasses import replace
 from pathlib import Path
 
@@ -12,7 +13,11 @@ import msgspec
 
 from gradmesh.arrays import FloatVector
 from gradmesh.errors import InputError
-from gradmesh.migration.checkpoints import write_start_checkpoint
+from gradmesh.migration.checkpoints import (
+    FINAL_GOSSIP_RANK,
+    extract_version,
+    write_start_checkpoint,
+)
 from gradmesh.migration.commit_files import CommitFiles
 from gradmesh.migration.context import JobContext
 from gradmesh.migration.gossip_logs import is_gossip_log, read_gossip_log
@@ -28,6 +33,9 @@ from gradmesh.protocol import (
     Record,
     Store,
     create_stored_state,
+    decode_job_state,
+    is_job_over,
+    read_checkpoint,
     read_stored_state,
 )
 from gradmesh.storage.counter import CommitCounter, has_first_start_marker
@@ -46,6 +54,19 @@ def upgrade_directory(
     create_model: Callable[[], FloatVector],
 ) -> list[Log]:
     """Return the events to log. Worker `index` calls this before it opens its store on `disk`."""
+    events = _convert_log(disk, counter, index, context, create_model)
+    if context.manifest.gossip_job:
+        _prepare_extension(disk, counter, context)
+    return events
+
+
+def _convert_log(
+    disk: Disk,
+    counter: CommitCounter,
+    index: int,
+    context: JobContext,
+    create_model: Callable[[], FloatVector],
+) -> list[Log]:
     files = CommitFiles(disk)
     if not files.has_records or _is_converted(files, disk):
         return []
@@ -72,6 +93,33 @@ def upgrade_directory(
     disk.write(MARKER_FILE_NAME, 0, files.fingerprint)
     disk.sync(MARKER_FILE_NAME)
     return events
+
+
+def _prepare_extension(disk: Disk, counter: CommitCounter, context: JobContext) -> None:
+    """Give the final gossip version its own rank, if the job is extended but has taken no step.
+
+    All final ones have one rank, so that each worker keeps its result, but their ledgers differ.
+    """
+    with suppress(LookupError):
+        state = read_stored_state(
+            store := ReadOnlyStore(disk), context.settings, context.membership
+        )
+        if not (state and (base := state.hard_state.base)) or state.base[:2] != (
+            0,
+            FINAL_GOSSIP_RANK,
+        ):
+            return
+        checkpoint = read_checkpoint(store, base)
+        ledger = decode_job_state(checkpoint.job_state).ledger
+        if (
+            store.damage
+            or state.head.plan.round > ledger.round
+            or is_job_over(ledger, context.membership)
+        ):
+            return
+        version = msgspec.structs.replace(extract_version(checkpoint), is_extended=True)
+        hard_state = msgspec.structs.replace(state.hard_state, is_trusted=False)
+        _write_log(DiskStore(disk, counter), version, hard_state, context)
 
 
 def select_readable_store(directory: Path, store: Store, context: JobContext) -> Store:

@@ -115,12 +115,13 @@ class SignedVersion(Struct, frozen=True, tag=True, kw_only=True):
             raise ValueError(f"version {header.number} does not have the digest in its header")
 
 
-class GossipVersion(Struct, frozen=True, tag=True, kw_only=True):
+class GossipVersion(Struct, frozen=True, tag=True, kw_only=True, omit_defaults=True):
     """The model of worker `index` under a release up to 0.3.0. Each had another, and signed none.
 
     Attributes:
         position: The rounds that the model has trained, in the unit of the converted job.
         round: The one that the worker has published.
+        is_extended: Whether a final model starts further rounds, which need one worker's ledger.
     """
 
     index: Counter
@@ -131,6 +132,7 @@ class GossipVersion(Struct, frozen=True, tag=True, kw_only=True):
     membership_version: Counter
     missing_workers: tuple[int, ...]
     is_final: bool
+    is_extended: bool = False
 
 
 Version = SignedVersion | GossipVersion

@@ -49,8 +49,10 @@ class _LearnerProxy:
 
     def __init__(self, run_call: Callable[[_Call], Any]) -> None:
         self._run_call = run_call
+        self.has_computed_gradient = False
 
     def compute_gradient(self, task: GradientTask) -> Gradient:
+        self.has_computed_gradient = True
         return cast(Gradient, self._run_call(lambda learner: learner.compute_gradient(task)))
 
     def apply_step(self, step: Step) -> None:
@@ -82,6 +84,7 @@ class BackgroundWorker:
         self._request_stop: Callable[[], object] = lambda: None
         self._read_unapplied_state: Callable[[], LearnerState | None] = lambda: None
         self._final_state: LearnerState | None = None
+        self._proxy = _LearnerProxy(self._run_call)
         arguments = kit, state_directory, parameter_count
         self._thread = threading.Thread(target=self._run_worker, args=arguments, daemon=True)
         _open_workers.add(self)
@@ -131,7 +134,7 @@ class BackgroundWorker:
     def _run_worker(self, kit: Kit, state_directory: Path, parameter_count: int) -> None:
         def open_learner(*_: object) -> nullcontext[Learner]:
             record_layout(state_directory, kit.manifest.model_layout)
-            learner, config = _LearnerProxy(self._run_call), kit.manifest.job.training
+            learner, config = self._proxy, kit.manifest.job.training
             return nullcontext(
                 AveragingLearner(learner, config) if config.is_continuous else learner
             )
@@ -146,6 +149,7 @@ class BackgroundWorker:
                 create_driver=self._create_driver,
             )
             if not self._is_finished:
+                self._is_finished = result is not None
                 self._events.put(result)
         except Exception as error:
             self._events.put(error)
@@ -154,14 +158,21 @@ class BackgroundWorker:
             _open_workers.discard(self)
 
     def _publish_result(self, result: TrainedModel) -> None:
-        """The job can end while the loop pauses."""
-        self._final_state, self._is_finished = self._read_unapplied_state(), True
-        self._events.put(result)
+        """The job can end while the loop pauses.
+
+        A loop that has not trained gets the result only when the worker exits, because another
+        worker may still bring an amendment that extends the job.
+        """
+        self._final_state = self._read_unapplied_state()
+        if self._proxy.has_computed_gradient:
+            self._is_finished = True
+            self._events.put(result)
 
     def _create_driver(self, components: WorkerComponents) -> WorkerDriver:
         self._read_unapplied_state = components.node.read_unapplied_state
         release_learner = partial(self._results.put, GradmeshError("the worker has exited"))
-        driver, loop = LoopDriver(components, release_learner), asyncio.get_running_loop()
+        driver = LoopDriver(components, release_learner, lambda: self._is_finished)
+        loop = asyncio.get_running_loop()
         self._request_stop = lambda: loop.call_soon_threadsafe(driver.request_stop)
         if self._is_closed:
             self._request_stop()

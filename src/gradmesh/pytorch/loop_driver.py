@@ -14,8 +14,14 @@ from gradmesh.worker.driver import WorkerDriver
 class LoopDriver(WorkerDriver):
     """`release_learner` ends a call that waits for the loop, once the worker has ended."""
 
-    def __init__(self, components: WorkerComponents, release_learner: Callable[[], None]) -> None:
+    def __init__(
+        self,
+        components: WorkerComponents,
+        release_learner: Callable[[], None],
+        has_loop_ended: Callable[[], bool],
+    ) -> None:
         super().__init__(components)
+        self._has_loop_ended = has_loop_ended
         self._outcome.add_done_callback(lambda _: release_learner())
         self._has_reported_mismatch = False
         member = components.membership.members.get(components.index)
@@ -34,6 +40,16 @@ class LoopDriver(WorkerDriver):
             self._has_reported_mismatch = True
             logging.getLogger(__name__).warning("%s", reason)
         super().handle_link_failure(peer, reason)
+
+    def _poll_core(self) -> None:
+        node = self._node
+        if self._has_loop_ended() and not (node.is_finished or node.is_stopping):
+            logging.getLogger(__name__).warning(
+                "the job was extended after the training loop had ended, so the module does not "
+                "hold the final model; run the program again to continue"
+            )
+            node.request_stop()
+        super()._poll_core()
 
 
 _listening_ports: weakref.WeakKeyDictionary[LoopDriver, int] = weakref.WeakKeyDictionary()

@@ -158,7 +158,9 @@ class DiskStore(ReadOnlyStore):
         tail = self._tail
         if tail and location == (tail.number, len(tail.records)):
             return tail
-        if location.ordinal or (tail and location.segment <= tail.number):
+        if tail and location == (tail.number, 0):
+            return Segment(tail.number, tail.seed)
+        if location.ordinal or (tail and location.segment < tail.number):
             raise ValueError(f"{location} does not follow the last record of the log")
         return Segment(location.segment, tail.checksum if tail else 0)
 

@@ -32,9 +32,15 @@ class Snapshot(Struct, frozen=True, array_like=True):
 def is_checkpoint_due(
     snapshots: dict[int, Snapshot], previous_index: int, stripe_count: int
 ) -> bool:
-    """`stripe_count` is the size of the log since the previous periodic checkpoint."""
+    """`stripe_count` is the size of the log since the previous periodic checkpoint.
+
+    That one is awaited, unless all workers may have skipped it by loading another checkpoint.
+    """
+    if stripe_count < _MIN_INTERVAL_STRIPES:
+        return False
     previous = snapshots.get(previous_index)
-    if stripe_count < _MIN_INTERVAL_STRIPES or (previous and not previous.certified):
+    is_certified = any(item.certified for i, item in snapshots.items() if i >= previous_index)
+    if previous and not (is_certified or previous.is_discarded):
         return False
     return count_allowed_checkpoints(snapshots, stripe_count) > 0
 

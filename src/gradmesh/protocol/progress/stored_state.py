@@ -1,6 +1,9 @@
 """Reads what a worker has stored: at its start, and for commands that need no running worker."""
 
+from contextlib import suppress
 from dataclasses import dataclass, field
+
+from msgspec.structs import replace
 
 from gradmesh.errors import GradmeshError
 from gradmesh.protocol.consensus.committer import RETAINED_CONTRIBUTION_COUNT
@@ -16,7 +19,7 @@ from gradmesh.protocol.progress.job_state import (
 )
 from gradmesh.protocol.reduce.clip_state import read_clip_summary
 from gradmesh.protocol.wire.checkpoints import read_checkpoint
-from gradmesh.protocol.wire.entries import Entry, EntryId
+from gradmesh.protocol.wire.entries import CheckpointId, Entry, EntryId
 from gradmesh.protocol.wire.pushes import Contribution, RoundInput
 from gradmesh.protocol.wire.records import HardState, Store, decode_record
 from gradmesh.protocol.wire.settings import ProtocolSettings
@@ -30,7 +33,8 @@ class StoredState:
         states: The job's states by entry index, as `prune_job_states` leaves them.
         entries: Those after `hard_state.base`.
         contributions: The latest own totals, and `round_input` its latest as a leader.
-        segment: The first unused segment of the commit log.
+        segment: That of the next record. It replaces a last one that has nothing else to keep, so
+            that restarts without progress do not lengthen the log.
         is_reset: Whether the stored records are void.
     """
 
@@ -75,17 +79,20 @@ def read_stored_state(
 ) -> StoredState | None:
     """Apply the stored amendments to `membership`. Return None if `store` has no record.
 
-    Raise LookupError if the checkpoint before the entries is missing or damaged, and GradmeshError
-    if the replay contradicts a signed plan.
+    Raise LookupError if no checkpoint that the entries follow is intact, and GradmeshError if the
+    replay contradicts a signed plan.
     """
     hard_state = round_input = None
     contributions: tuple[Contribution, ...] = ()
     items: list[LogItem] = []
+    min_segment = 0
     for location, data in store.iterate_records():
         record = decode_record(data)
         hard_state, round_input = record.hard_state or hard_state, record.round_input or round_input
         contributions = (contributions if location.ordinal else ()) + record.contributions
         contributions = contributions[-RETAINED_CONTRIBUTION_COUNT:]
+        if record.is_reset or record.entries:
+            min_segment = location.segment + 1
         if record.is_reset:
             items.clear()
         for entry in record.entries:
@@ -94,7 +101,13 @@ def read_stored_state(
             items.append(LogItem(entry.signed, entry.byte_count, None, location))
     if hard_state is None:
         return None
-    state = _read_base(store, hard_state, location.segment + 1, settings, membership)
+    segment = max(min_segment, location.segment)
+    try:
+        state = _read_base(store, hard_state, segment, settings, membership)
+    except LookupError:
+        if (base := _find_later_base(store, hard_state, items)) is None:
+            raise
+        state = _read_base(store, replace(hard_state, base=base), segment, settings, membership)
     state.contributions, state.round_input = contributions, round_input
     for item in items:
         if item.id.index > state.base.index:
@@ -115,6 +128,19 @@ def _read_base(
     else:
         base = create_job_state(settings, membership)
     return StoredState(hard_state, {base.entry.index: base}, base.entry.index, segment)
+
+
+def _find_later_base(
+    store: Store, hard_state: HardState, items: list[LogItem]
+) -> CheckpointId | None:
+    """Return the oldest intact checkpoint after the base that the entries have certified."""
+    entry_ids = {item.id for item in items}
+    for checkpoint in sorted(other for item in items for other in item.header.certified):
+        if checkpoint.entry in entry_ids and checkpoint > (hard_state.base or checkpoint):
+            with suppress(LookupError):
+                read_checkpoint(store, checkpoint)
+                return checkpoint
+    return None
 
 
 def _append_item(

@@ -92,7 +92,10 @@ class Store(Protocol):
         ...
 
     def append_record(self, location: Location, record: bytes | Chunks) -> None:
-        """Return once it is durable. Ordinal 0 begins a segment, as each process does first."""
+        """Return once it is durable.
+
+        Ordinal 0 begins a segment, as each process does first, or replaces the last one atomically.
+        """
         ...
 
     def read_record(self, location: Location) -> Buffer: ...
