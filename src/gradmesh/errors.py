@@ -65,9 +65,13 @@ def find_os_error(error: BaseException) -> OSError | None:
     if not isinstance(error, OSError):
         return None
     if "AWS Error" in (text := str(error)) and not error.errno:
-        is_denied = any(code in text for code in ("ACCESS_DENIED", "ACCESS_KEY", "SIGNATURE"))
-        remedy = "the AWS credentials, AWS_REGION and AWS_ENDPOINT_URL select the server"
+        causes = "ACCESS_DENIED", "ACCESS_KEY", "SIGNATURE", "storage class", "access tier"
+        is_denied = any(cause in text for cause in causes)
+        remedy = "the AWS credentials, AWS_REGION, AWS_ENDPOINT_URL and https_proxy apply"
         return OSError(errno.EACCES if is_denied else errno.EIO, f"{text} ({remedy})")
+    # An object store's error has more than its errno.
+    if str(error.filename).startswith("s3://"):
+        return error
     # PyArrow drops the errno of fstat().
     number = errno.EIO if "error stat()ing file" in str(error) else error.errno
     # EINVAL comes from an offset in a corrupt file.
@@ -85,9 +89,11 @@ def translate_os_errors(path: Path) -> Iterator[None]:
     try:
         yield
     except OSError as error:
+        cause = error if error.errno else find_os_error(error) or error
         raise ReadError(
-            f"{error.filename or path}: {error.strerror}; check its permissions and file system",
-            error,
+            f"{error.filename or path}: {cause.strerror or cause}; check its permissions and file "
+            "system",
+            cause,
         ) from None
 
 

@@ -12,9 +12,11 @@ from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
-from gradmesh.objects import find_object
+from gradmesh.objects import ObjectEntry, find_object
 
 _ABSENCE_ERRORS = (errno.ENOENT, errno.ENOTDIR, errno.ELOOP)
+
+DirectoryEntry = os.DirEntry[str] | ObjectEntry
 
 
 @contextmanager
@@ -85,19 +87,28 @@ def list_children(directory: Path, name_pattern: str = "*") -> list[Path]:
     """Return the matching entries, including hidden ones. An absent `directory` has none."""
     with suppress_absence():
         prefix = find_object(directory)
-        names = prefix.list_names() if prefix else os.listdir(directory)
+        names = [entry.name for entry in prefix.list_entries()] if prefix else os.listdir(directory)
         return [directory / name for name in fnmatch.filter(names, name_pattern)]
     return []
 
 
+def list_directory_entries(directory: Path) -> list[DirectoryEntry]:
+    if prefix := find_object(directory):
+        return [*prefix.list_entries()]
+    with os.scandir(directory) as iterator:
+        return list(iterator)
+
+
 def walk_directory(root: Path) -> Iterator[tuple[str, list[str], list[str]]]:
-    """As `os.walk`. A subdirectory may be removed meanwhile, or be private like `lost+found`."""
-
-    def check_error(error: OSError) -> None:
-        with suppress_absence(), suppress(PermissionError):
-            raise error
-
-    return os.walk(root, onerror=check_error)
+    """As `os.walk`, but links are files. A subdirectory may vanish, or be unreadable."""
+    entries: list[DirectoryEntry] = []
+    with suppress_absence(), suppress(PermissionError):
+        entries = list_directory_entries(root)
+    subdirectories = [entry.name for entry in entries if not entry.is_symlink() and entry.is_dir()]
+    files = (entry for entry in entries if entry.is_symlink() or entry.is_file())
+    yield str(root), subdirectories, [entry.name for entry in files]
+    for name in subdirectories:
+        yield from walk_directory(root / name)
 
 
 def expand_glob(directory: Path, pattern: str) -> list[Path]:

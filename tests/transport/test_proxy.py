@@ -10,8 +10,8 @@ import pytest
 
 from gradmesh.chunks import Chunks
 from gradmesh.errors import InputError
+from gradmesh.proxies import find_proxy, parse_proxy
 from gradmesh.transport.errors import LinkError, LinkTimeoutError
-from gradmesh.transport.proxy import find_proxy, parse_proxy
 from tests.provisioning.test_deployment import create_site, start_worker
 from tests.transport.mesh import HOST, run_with_mesh
 from tests.worker.jobs import wait_for_status
@@ -29,6 +29,7 @@ class TunnelHandler(StreamRequestHandler):
             return
         port = int(lines[0].split()[1].rpartition(":")[2])
         with suppress(OSError), socket.create_connection((HOST, port)) as destination:
+            self.wfile.write(b"HTTP/1.1 100 Continue\r\n\r\nHTTP/1.1 102 Processing\r\n\r\n")
             self.wfile.write(b"HTTP/1.0 200 Connection established\r\nVia: test\r\n\r\n")
             Thread(target=copy_bytes, args=(destination, self.request), daemon=True).start()
             copy_bytes(self.request, destination)
@@ -73,7 +74,7 @@ def start_proxy(response=None):
 def test_variables_select_the_proxied_hosts(monkeypatch, change_case, host, no_proxy, is_proxied):
     monkeypatch.setenv(change_case("https_proxy"), f"{HOST}:3128")
     monkeypatch.setenv(change_case("no_proxy"), no_proxy)
-    assert find_proxy(host) == (((HOST, 3128), "") if is_proxied else None)
+    assert find_proxy(host) == (((HOST, 3128), None) if is_proxied else None)
 
 
 @pytest.mark.parametrize("url", ["socks5://a:secret@h", "http://a:secret@h:x", "http://", "h/path"])
@@ -81,6 +82,17 @@ def test_invalid_url_is_refused_without_its_password(url):
     with pytest.raises(InputError, match=r"^https_proxy must have the form http://\[USER") as info:
         parse_proxy(url, "https_proxy")
     assert "secret" not in str(info.value)
+
+
+@pytest.mark.parametrize(
+    ("text", "password"),
+    [("2024#Secret", b"2024#Secret"), ("1?a/b@c", b"1?a/b@c"), ("%E4", b"\xe4")],
+)
+def test_password_can_have_any_byte(text, password):
+    assert parse_proxy(f"http://alice:{text}@proxy:3128", "") == (
+        ("proxy", 3128),
+        (b"alice", password),
+    )
 
 
 @run_with_mesh

@@ -11,7 +11,7 @@ from gradmesh.errors import InputError
 
 def _select_proxy(url: str | None) -> None:
     if url is not None:
-        from gradmesh.transport.proxy import PROXY_VARIABLE, parse_proxy
+        from gradmesh.proxies import PROXY_VARIABLE, parse_proxy
 
         try:
             parse_proxy(url, "the URL")

@@ -20,6 +20,9 @@ from gradmesh.data.physical_types import simplify_type
 from gradmesh.data.tables.records import decode_schema, decode_values
 from gradmesh.errors import InputError, ReadError, find_os_error
 
+# PyArrow loses the error of an object store if that is longer than the requested range.
+_HEAD_BYTES = 4096
+
 
 @contextmanager
 def translate_read_errors(file: Path) -> Iterator[None]:
@@ -65,7 +68,9 @@ def _is_decryption_error(error: Exception) -> bool:
 def is_parquet(file: Path) -> bool:
     """Return whether `file` has the suffix or the magic number of Parquet."""
     with translate_read_errors(file), file.open("rb") as stream:
-        if file.suffix.lower() == ".parquet" or (head := stream.read(5)) == b"PAR1\x15":
+        if file.suffix.lower() == ".parquet" or (head := stream.read(_HEAD_BYTES)).startswith(
+            b"PAR1\x15"
+        ):
             return True
     return head.startswith((b"PAR1", b"PARE")) and bool(_read_magic(file))
 

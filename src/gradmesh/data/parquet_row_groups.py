@@ -1,6 +1,5 @@
 """Streaming of Parquet. No batch is returned unless its length agrees with the footer."""
 
-import io
 import itertools
 from collections.abc import Iterator, Sequence
 from pathlib import Path
@@ -45,7 +44,7 @@ def read_row_groups(
                 batch_count += 1
         except pa.ArrowInvalid:
             with (
-                io.BufferedReader(path.open("rb", buffering=0)) as stream,
+                path.open("rb") as stream,
                 open_parquet(hide_empty_pages(stream, parquet.metadata, run)) as patched,
             ):
                 batches = _read_run(patched, run, names, batch_size)

@@ -7,7 +7,7 @@ import xxhash
 from msgspec import Struct
 
 from gradmesh.data.data_file import DataFile
-from gradmesh.errors import ReadError, translate_os_errors
+from gradmesh.errors import ReadError, is_io_error, translate_os_errors
 from gradmesh.paths import suppress_absence
 
 _SAMPLE_FILE_COUNT = 4
@@ -62,17 +62,16 @@ def _get_size(file: DataFile) -> int:
 
 
 def _compute_digests(file: DataFile, sizes: Sequence[int]) -> list[FileDigest]:
-    """Return none if `file` is absent, or its permissions forbid reading it."""
+    """Return none if `file` is absent, archived, or its permissions forbid reading it."""
     digests = []
-    with (
-        translate_os_errors(file.path),
-        suppress_absence(),
-        suppress(PermissionError),
-        file.path.open("rb") as stream,
-    ):
-        head = stream.read(_SAMPLE_BYTES)
-        for size in sizes:
-            stream.seek(size - (count := min(size, _SAMPLE_BYTES)))
-            sample = head[:count] + stream.read(count)
-            digests.append(FileDigest(size, xxhash.xxh3_64_hexdigest(sample)))
+    try:
+        with translate_os_errors(file.path), file.path.open("rb") as stream:
+            head = stream.read(_SAMPLE_BYTES)
+            for size in sizes:
+                stream.seek(size - (count := min(size, _SAMPLE_BYTES)))
+                sample = head[:count] + stream.read(count)
+                digests.append(FileDigest(size, xxhash.xxh3_64_hexdigest(sample)))
+    except ReadError as error:
+        if is_io_error(error):
+            raise
     return digests

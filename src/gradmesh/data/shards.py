@@ -3,13 +3,14 @@
 import os
 import re
 from collections.abc import Iterable
+from contextlib import ExitStack, nullcontext, suppress
 from fnmatch import fnmatch
 from functools import cache
 from pathlib import Path
 
 from gradmesh.data.config import DataConfig, normalize_name
 from gradmesh.data.data_file import DataFile, parse_partition_values
-from gradmesh.data.tables.object_listing import list_object_names
+from gradmesh.data.tables.object_listing import check_outside_tables
 from gradmesh.data.tables.plain_directories import (
     check_no_file_is_skipped,
     find_uncommitted_spark_files,
@@ -63,18 +64,17 @@ def list_data_files(shard: Path) -> list[DataFile]:
     Of a table in or around `shard`, these are the files of its current version.
     """
     shard = find_object(shard) or shard
-    with translate_os_errors(shard):
+    with translate_os_errors(shard), ExitStack() as stack:
         if not path_exists(shard):
             raise _build_missing_error(shard)
         if isinstance(shard, ObjectPath):
-            return [
-                DataFile(shard, n) for n in sorted(list_object_names(shard), key=compute_sort_key)
-            ]
+            _cache_object_listing(shard, stack)
         links: list[str] = []
         entries = _list_entries(shard, links)
         if links:
             entries = _drop_linked_duplicates(shard, entries)
-        entries = _drop_hard_links(shard, entries)
+        if not isinstance(shard, ObjectPath):
+            entries = _drop_hard_links(shard, entries)
         if not entries and is_regular_file(shard):
             raise InputError(
                 f"{shard}: the file is in a table's directory, but not in its current version; "
@@ -84,6 +84,15 @@ def list_data_files(shard: Path) -> list[DataFile]:
             check_no_file_is_skipped(shard)
         directory = get_table_directory(shard)
     return [DataFile(directory, name, entry) for name, entry in entries]
+
+
+def _cache_object_listing(shard: ObjectPath, stack: ExitStack) -> None:
+    is_object = is_regular_file(shard)
+    # The credentials for one object need not allow a listing.
+    with suppress(PermissionError) if is_object else nullcontext():
+        stack.enter_context(shard.cache_listing())
+        if is_object and shard.list_entries():
+            raise InputError(f"{shard} is both an object and a prefix; rename the object")
 
 
 def _drop_linked_duplicates(shard: Path, entries: _Entries) -> _Entries:
@@ -120,6 +129,8 @@ def _list_entries(path: Path, links: list[str]) -> _Entries:
 
 def _list_table_entries(path: Path) -> _Entries | None:
     """Return None unless `path` is a table or a part of one."""
+    if isinstance(path, ObjectPath):
+        check_outside_tables(path)
     if (table := find_table(path)) is None:
         return None
     root, table_format = table
@@ -156,10 +167,10 @@ def _scan_directory(directory: Path, links: list[str]) -> _Entries:
     for name in sorted(children, key=compute_sort_key):
         path, child = directory / name, children[name]
         # The reader reports a link without a target. A pipe or a socket has no rows.
-        if (child.is_symlink() and not path_exists(path)) or child.is_file():
+        is_dangling = child.is_symlink() and not path_exists(path)
+        if is_dangling or child.is_file():
             entries.append((name, None))
-            continue
-        if not child.is_dir():
+        if is_dangling or not child.is_dir():
             continue
         may_be_table = children[name].is_symlink() or detect_format(path)
         nested = _list_entries(path, links) if may_be_table else _scan_directory(path, links)
@@ -173,17 +184,35 @@ def _build_missing_error(path: Path) -> InputError:
 
 
 def _expand_pattern(pattern: str, base_directory: Path) -> list[Path]:
+    problem = (
+        f"{pattern!r} matches no file in {base_directory}; correct the pattern, which is relative "
+        "to the job file"
+    )
     if object_pattern := find_object(Path(pattern)):
-        return _expand_object_pattern(object_pattern)
-    if path_exists(base_directory / pattern):
+        problem = f"'{object_pattern}' matches no object; correct the pattern"
+        base_directory, pattern = _split_object_pattern(object_pattern, pattern.endswith("/"))
+        # Unlike `expand_glob`, this reports a denied access.
+        if not (len(base_directory.parts) > 1 and path_exists(base_directory)):
+            raise InputError(f"data.shards: {problem}")
+        if not pattern:
+            return [base_directory]
+    elif path_exists(base_directory / pattern):
         return [base_directory / pattern]
     base_part_count = 0 if os.path.isabs(pattern) else len(base_directory.parts)
     # A wildcard does not match a directory such as Spark's `_temporary`.
     explicit_parts = [part for part in Path(pattern).parts[:-1] if not is_data_name(part)]
     list_names = cache(list_data_children)
 
+    @cache
+    def has_spark_job(directory: Path) -> bool:
+        with suppress(PermissionError):
+            return path_exists(directory / "_temporary")
+        return False
+
     def is_selected(path: Path) -> bool:
         directories = path.parents[: max(len(path.parts) - base_part_count - 1, 0)]
+        # A job writes into a directory of the pattern, which in S3 begins at the bucket.
+        outputs = path.parents[:-2] if object_pattern else (*directories, path.parent)
         return (
             all(
                 is_data_name(directory.name)
@@ -192,31 +221,25 @@ def _expand_pattern(pattern: str, base_directory: Path) -> list[Path]:
                 for directory in directories
             )
             and path.name in list_names(path.parent)
-            and not any(find_uncommitted_spark_files(item, [path.name]) for item in directories)
+            and not any(
+                find_uncommitted_spark_files(output, [path.name])
+                for output in filter(has_spark_job, outputs)
+            )
             # A part of a table that has no current file is not a shard.
             and _list_table_entries(path) != []
         )
 
     matches = list(filter(is_selected, expand_glob(base_directory, pattern)))
     if not matches:
-        raise InputError(
-            f"data.shards: {pattern!r} matches no file in {base_directory}; "
-            "correct the pattern, which is relative to the job file"
-        )
+        raise InputError(f"data.shards: {problem}")
     return sorted(matches, key=lambda path: (compute_sort_key(str(path))[0], path))
 
 
-def _expand_object_pattern(pattern: ObjectPath) -> list[Path]:
+def _split_object_pattern(pattern: ObjectPath, has_final_slash: bool) -> tuple[ObjectPath, str]:
     """Credentials may cover only a prefix, so the search starts at the part before any wildcard."""
     prefix = next(path for path in (pattern, *pattern.parents) if set(path.key).isdisjoint("*?["))
-    matches: list[Path] = []
-    # Unlike `expand_glob`, this reports a denied access.
-    if prefix.key and path_exists(prefix):
-        remainder = "/".join(pattern.parts[len(prefix.parts) :])
-        matches = expand_glob(prefix, remainder) if remainder else [prefix]
-    if not (matches := [path for path in matches if path == pattern or is_data_name(path.name)]):
-        raise InputError(f"data.shards: '{pattern}' matches no object; correct the pattern")
-    return sorted(matches, key=lambda path: compute_sort_key(str(path)))
+    remainder = "/".join(pattern.parts[len(prefix.parts) :])
+    return prefix, remainder + "/" * (has_final_slash and bool(remainder))
 
 
 def compute_sort_key(name: str) -> tuple[list[str | int], str]:

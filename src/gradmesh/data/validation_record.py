@@ -5,7 +5,6 @@ for rows that have no other identity than their number in a file.
 """
 
 import logging
-from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -18,7 +17,7 @@ from gradmesh.data.data_file import DataFile
 from gradmesh.data.growing_shard import EventWriter
 from gradmesh.data.sampler import ShardSampler
 from gradmesh.data.sources import ALL_TIMES, TimeRange
-from gradmesh.errors import translate_os_errors
+from gradmesh.errors import ReadError, is_io_error, translate_os_errors
 from gradmesh.paths import read_file, read_range, suppress_absence
 from gradmesh.storage.files import write_atomically
 
@@ -109,14 +108,19 @@ def list_entries(sampler: ShardSampler, previous: ValidationRecord | None) -> tu
     known = {(e.name, e.size, e.modified_ns): e for e in previous.files} if previous else {}
 
     def create_entry(file: DataFile) -> FileEntry:
-        with translate_os_errors(file.path), suppress_absence(), suppress(PermissionError):
-            status = file.path.stat()
+        try:
+            with translate_os_errors(file.path):
+                status = file.path.stat()
             size = status.st_size if file.byte_count is None else file.byte_count
             key = _get_entry_name(file), size, status.st_mtime_ns
             entry = known.get(key) or FileEntry(*key, _read_tail_digest(file, size))
             if sampler.needs_content_digests and not entry.content_digest:
                 return replace(entry, content_digest=_read_content_digest(file, size))
             return entry
+        except ReadError as error:
+            # The file may be deleted or archived.
+            if is_io_error(error):
+                raise
         return FileEntry(file.name)
 
     return tuple(map(create_entry, sampler.files))

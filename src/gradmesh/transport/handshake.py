@@ -13,6 +13,7 @@ import msgspec
 
 from gradmesh.decoding import create_checked_decoder
 from gradmesh.errors import InputError
+from gradmesh.proxies import find_proxy
 from gradmesh.transport.certificates import (
     SAME_JOB_REMEDY,
     Credentials,
@@ -29,7 +30,7 @@ from gradmesh.transport.errors import (
     TlsError,
     UnexpectedPeerError,
 )
-from gradmesh.transport.proxy import TunnelRequest, find_proxy
+from gradmesh.transport.proxy import TunnelRequest
 from gradmesh.transport.resolver import resolve_host
 
 Address = tuple[str, int]

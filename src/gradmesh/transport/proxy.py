@@ -1,61 +1,18 @@
 """Tunnels through an HTTP CONNECT proxy, which sees only the TLS records."""
 
 import asyncio
-import os
 import re
 from base64 import b64encode
 from contextlib import suppress
-from ipaddress import ip_address, ip_network
-from typing import NamedTuple, cast
-from urllib.parse import unquote, urlsplit
+from typing import cast
 
-from gradmesh.errors import InputError
+from gradmesh.proxies import Proxy
 from gradmesh.transport.errors import LinkError, ProxyError
 
-# The option `--proxy` sets it, so that child processes inherit the value.
-PROXY_VARIABLE = "GRADMESH_PROXY"
 _MAX_RESPONSE_BYTES = 16384
 _STATUS_LINE = re.compile(rb"HTTP/1\.\d (\d{3})\b")
 # With these, a proxy reports that the destination has refused the connection.
 _UNREACHABLE_STATUSES = (500, 502, 503)
-
-
-class Proxy(NamedTuple):
-    address: tuple[str, int]
-    authorization_header: str
-
-
-def parse_proxy(url: str, source_name: str) -> Proxy:
-    """The error does not include `url`, which can have a password."""
-    with suppress(ValueError):
-        parts = urlsplit(url if "://" in url else f"http://{url}")
-        if parts.scheme == "http" and parts.hostname and parts.path in ("", "/"):
-            header = ""
-            if parts.username is not None:
-                token = b64encode(unquote(f"{parts.username}:{parts.password or ''}").encode())
-                header = f"Proxy-Authorization: Basic {token.decode()}\r\n"
-            return Proxy((parts.hostname, parts.port or 80), header)
-    raise InputError(f"{source_name} must have the form http://[USER:PASSWORD@]HOST[:PORT]")
-
-
-def find_proxy(host: str) -> Proxy | None:
-    """Raise InputError if the proxy that applies to `host` has an invalid URL."""
-    name = PROXY_VARIABLE if os.environ.get(PROXY_VARIABLE) else "https_proxy"
-    url, patterns = _read_variable(name), re.findall(r"[^,\s]+", _read_variable("no_proxy"))
-    if not url or any(_is_match(host, pattern) for pattern in patterns):
-        return None
-    return parse_proxy(url, name)
-
-
-def _read_variable(name: str) -> str:
-    return os.environ.get(name, os.environ.get(name.upper(), ""))
-
-
-def _is_match(host: str, pattern: str) -> bool:
-    """As in curl, a pattern is "*", a domain with its subdomains, or an IP network."""
-    with suppress(ValueError):
-        return ip_address(host) in ip_network(pattern.strip("[]"), strict=False)
-    return pattern == "*" or f".{host}".lower().endswith(f".{pattern.lstrip('*.')}".lower())
 
 
 class TunnelRequest(asyncio.Protocol):
@@ -64,7 +21,10 @@ class TunnelRequest(asyncio.Protocol):
     def __init__(self, proxy: Proxy, address: tuple[str, int]) -> None:
         host, port = address
         target = f"[{host}]:{port}" if ":" in host else f"{host.encode('idna').decode()}:{port}"
-        headers = f"Host: {target}\r\n{proxy.authorization_header}"
+        headers = f"Host: {target}\r\n"
+        if proxy.credentials:
+            token = b64encode(b":".join(proxy.credentials)).decode()
+            headers += f"Proxy-Authorization: Basic {token}\r\n"
         self._request = f"CONNECT {target} HTTP/1.1\r\n{headers}\r\n".encode()
         self._reader = asyncio.StreamReader(_MAX_RESPONSE_BYTES)
         self._transport: asyncio.Transport | None = None
@@ -96,7 +56,7 @@ class TunnelRequest(asyncio.Protocol):
         response = b""
         try:
             with suppress(asyncio.IncompleteReadError, asyncio.LimitOverrunError):
-                response = await asyncio.wait_for(self._reader.readuntil(b"\r\n\r\n"), timeout)
+                response = await asyncio.wait_for(self._read_final_response(), timeout)
         except TimeoutError:
             raise ProxyError(f"It has not opened the tunnel within {timeout:g} s.") from None
         if not (match := _STATUS_LINE.match(response)):
@@ -107,3 +67,10 @@ class TunnelRequest(asyncio.Protocol):
             raise ProxyError("It needs a valid USER:PASSWORD in its URL (HTTP 407).")
         if status // 100 != 2:
             raise ProxyError(f"It refused the tunnel (HTTP {status}). Allow CONNECT to this port.")
+
+    async def _read_final_response(self) -> bytes:
+        """RFC 9110 allows any number of 1xx responses before it."""
+        while True:
+            response = await self._reader.readuntil(b"\r\n\r\n")
+            if not (match := _STATUS_LINE.match(response)) or not match[1].startswith(b"1"):
+                return response

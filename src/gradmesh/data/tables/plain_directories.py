@@ -1,6 +1,5 @@
 """Which entries of a directory without a table's log hold committed rows."""
 
-import os
 import re
 from collections.abc import Collection
 from pathlib import Path
@@ -9,14 +8,24 @@ import msgspec
 
 from gradmesh.data.tables.snapshot import detect_format
 from gradmesh.errors import InputError
-from gradmesh.paths import path_exists, read_file, suppress_absence, walk_directory
+from gradmesh.objects import find_object
+from gradmesh.paths import (
+    DirectoryEntry,
+    list_directory_entries,
+    path_exists,
+    read_file,
+    suppress_absence,
+    walk_directory,
+)
 
 # Names of metadata, checksum and lock files from Spark, Hadoop, operating systems and Excel.
 _METADATA_PREFIXES = (".", "_", "~$")
 # Names under which programs write a file before they rename it.
 _TEMPORARY_SUFFIXES = (".tmp", ".part", ".partial", ".crdownload", ".filepart", "._COPYING_")
+# Hadoop's marker of a directory, and the description of an Athena result.
+_SKIPPED_SUFFIXES = (*_TEMPORARY_SUFFIXES, "_$folder$", ".csv.metadata")
 _DATA_FILE_NAME = re.compile(r"^part-|\.(parquet|parq|pq|csv|tsv|gz|bz2|zst|lz4)\b", re.IGNORECASE)
-_SIDECAR_NAME = re.compile(r"^(\._|~\$|\.~lock\.)|\.crc$")
+_SIDECAR_NAME = re.compile(r"^(\._|~\$|\.~lock\.)|\.(crc|csv\.metadata)$")
 _SPARK_JOB_ID = re.compile(r"part-[0-9]+-([0-9a-f]{8}-[0-9a-f-]{27})")
 _DATABRICKS_MARKER = re.compile(r"_(started|committed)_((?:vacuum)?[0-9]+)")
 _DATABRICKS_TRANSACTION_ID = re.compile(r"-tid-([0-9]+)-")
@@ -28,13 +37,12 @@ class _DatabricksCommit(msgspec.Struct):
 
 
 def is_data_name(name: str) -> bool:
-    return not name.startswith(_METADATA_PREFIXES) and not name.endswith(_TEMPORARY_SUFFIXES)
+    return not name.startswith(_METADATA_PREFIXES) and not name.endswith(_SKIPPED_SUFFIXES)
 
 
-def list_data_children(directory: Path) -> dict[str, os.DirEntry[str]]:
+def list_data_children(directory: Path) -> dict[str, DirectoryEntry]:
     """Return the files and subdirectories to read, by name."""
-    with os.scandir(directory) as iterator:
-        children = {child.name: child for child in iterator}
+    children = {child.name: child for child in list_directory_entries(directory)}
     names = set(filter(is_data_name, children))
     if skipped_names := children.keys() - names:
         partitions = find_underscore_partitions(names, skipped_names)
@@ -61,14 +69,16 @@ def find_uncommitted_spark_files(directory: Path, names: Collection[str]) -> set
 def check_no_file_is_skipped(shard: Path) -> None:
     """Raise InputError if `shard`, whose listing is empty, has a file that looks like data."""
     for directory, subdirectories, names in walk_directory(shard):
-        subdirectories[:] = (d for d in subdirectories if not detect_format(Path(directory, d)))
+        parent = find_object(Path(directory)) or Path(directory)
+        subdirectories[:] = (d for d in subdirectories if not detect_format(parent / d))
         for name in sorted(names):
             is_data = is_data_name(name) or _DATA_FILE_NAME.search(name)
             with suppress_absence():
-                path = Path(directory, name)
+                path = parent / name
                 if is_data and not _SIDECAR_NAME.search(name) and path.stat().st_size:
+                    example = Path(*path.parts[len(shard.parts) :])
                     raise InputError(
-                        f"{shard}: all of its data files, such as {path.relative_to(shard)}, are "
+                        f"{shard}: all of its data files, such as {example}, are "
                         "skipped as hidden, temporary or uncommitted; finish the write, rename "
                         "them, or delete them if the shard is meant to be empty"
                     )
@@ -80,7 +90,7 @@ def find_underscore_partitions(names: set[str], skipped_names: set[str]) -> list
     return [
         name
         for name in skipped_names
-        if name.startswith("_") and "=" in name and not name.endswith(_TEMPORARY_SUFFIXES)
+        if name.startswith("_") and "=" in name and not name.endswith(_SKIPPED_SUFFIXES)
         if not any(name.partition("=")[0].endswith((f"_{key}", f".{key}")) for key in keys)
     ]
 
