@@ -127,3 +127,9 @@ def test_a_job_continues_after_all_shards_were_empty(monkeypatch, topology):
     is_empty = False
     simulator.run_until_finished()
     assert_equal_weights(simulator)
+
+
+def test_a_job_without_rows_says_that_it_waits_for_rows():
+    simulator = create_simulator("flat", 100, empty_workers=range(6))
+    simulator.queue.run_for(8)
+    assert {w.get_status().term.wait_reason for w in simulator.workers.values()} == {"rows"}

@@ -1,13 +1,17 @@
 """What workers report about the members and the result."""
 
 import pytest
+from msgspec.structs import replace
 
 from gradmesh.monitoring.history import read_history
 from gradmesh.monitoring.recorder import HistoryRecorder
 from gradmesh.protocol import create_status
-from gradmesh.simulation.faults import DiskCorruption, DiskLoss, PowerLoss, Stall
+from gradmesh.simulation.faults import DiskCorruption, DiskLoss, Pause, PowerLoss, Stall
+from gradmesh.simulation.scenario import Timing
 from gradmesh.simulation.weight_test import create_topology
+from gradmesh.worker.publication import describe_model
 from tests.protocol.cluster import (
+    create_settings,
     create_simulator,
     find_leader,
     list_nodes,
@@ -164,3 +168,59 @@ def test_the_history_is_written_although_no_round_ends(tmp_path, monkeypatch):
     recorder.write_if_due()
 
     assert read_history(tmp_path, "job").status.audit.missing_workers == (1, 2)
+
+
+def test_uneven_gradient_times_show_no_unreachable_worker():
+    timing = Timing(round_seconds=0.1, jitter=0.9)
+    simulator = create_simulator(create_topology([10] * 4), 10_000, timing=timing)
+    run_to_position(simulator, 10)
+    for _ in range(25):
+        simulator.queue.run_for(0.17)
+        assert list_unreachable_workers(simulator) == {()}
+        assert {w.get_status().audit.verdict for w in simulator.workers.values()} == {"passed"}
+
+
+@pytest.mark.parametrize("round_seconds", [0.05, 8.0])
+def test_a_suspended_worker_is_unreachable_within_two_liveness_timeouts(round_seconds):
+    timing = Timing(round_seconds=round_seconds)
+    simulator = create_simulator(create_topology([8] * 3), 10_000, timing=timing)
+    run_to_position(simulator, 3)
+    simulator.queue.run_for(round_seconds / 2)
+    leaves = (node for node in list_nodes(simulator) if not node.roles.router.children)
+    index, timeout = (
+        next(leaves).index,
+        simulator.scenario.settings.network.liveness_timeout_seconds,
+    )
+
+    simulator.inject_fault(Pause(workers=(index,), end=1.0))
+    simulator.queue.run_for(2 * timeout)
+
+    for node in list_nodes(simulator):
+        assert node.index == index or create_status(node).members[index].state == "unreachable"
+
+
+def test_restarted_workers_never_list_dead_ones_as_training():
+    simulator = start_job(5)
+    stop_workers(simulator, range(5))
+    start_workers(simulator, [0, 1])
+    for _ in range(40):
+        simulator.queue.run_for(0.1)
+        assert list_unreachable_workers(simulator) <= {(2, 3, 4), (0, 2, 3, 4), (1, 2, 3, 4)}
+        assert all(create_status(node).audit.verdict != "passed" for node in list_nodes(simulator))
+
+
+def test_a_status_is_incomplete_for_as_long_as_an_export_is():
+    settings = replace(create_settings(10**9), is_continuous=True, decay_rounds=100)
+    simulator = create_simulator(create_topology([4]), settings=settings)
+    run_to_position(simulator, 50)
+    stop_workers(simulator, [3])
+    run_to_position(simulator, 100)
+    start_workers(simulator, [3])
+    verdicts = []
+    for position in range(101, 700, 5):
+        run_to_position(simulator, position)
+        node = simulator.workers[0].node
+        if (status := create_status(node)).members[3].state == "training":
+            verdicts.append(describe_model(None, node.state, node.membership).audit)
+            assert status.audit.verdict == verdicts[-1] or status.term.lagging_workers
+    assert (verdicts[0], verdicts[-1]) == ("incomplete", "passed")

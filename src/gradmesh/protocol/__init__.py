@@ -43,7 +43,12 @@ from gradmesh.protocol.progress.weights import (
 from gradmesh.protocol.reduce.blocks import MIN_LARGE_SIZE, list_push_bits, select_bits
 from gradmesh.protocol.reduce.clip_state import ClipState
 from gradmesh.protocol.reduce.replay import is_input_conserved, replay_total
-from gradmesh.protocol.reporting import create_status, list_checkpoint_statuses
+from gradmesh.protocol.reporting import (
+    create_status,
+    judge_state,
+    list_checkpoint_statuses,
+    list_first_rounds,
+)
 from gradmesh.protocol.ticks import TICKS_PER_TIMEOUT
 from gradmesh.protocol.wire.actions import Compute, Log, QueueName, Send
 from gradmesh.protocol.wire.checkpoints import (
@@ -238,7 +243,9 @@ __all__ = [
     "is_input_conserved",
     "is_job_over",
     "is_quorum_of",
+    "judge_state",
     "list_checkpoint_statuses",
+    "list_first_rounds",
     "list_indexes",
     "list_member_statuses",
     "list_push_bits",

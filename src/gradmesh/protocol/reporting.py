@@ -1,22 +1,24 @@
 """A worker's status. What it says of the other members comes from its log."""
 
 import math
+from collections.abc import Iterable
 
 from msgspec.structs import replace
 
+from gradmesh.protocol.consensus.members import Membership
 from gradmesh.protocol.consensus.roster import format_term
 from gradmesh.protocol.node import Node
 from gradmesh.protocol.progress.job_state import JobState
 from gradmesh.protocol.progress.ledger import Ledger
 from gradmesh.protocol.progress.weights import list_member_statuses, summarize_weights
-from gradmesh.protocol.wire.masks import create_mask, decode_mask, list_indexes
-from gradmesh.protocol.wire.messages import MAX_HOP_COUNT
+from gradmesh.protocol.wire.masks import decode_mask, list_indexes
 from gradmesh.protocol.wire.status import (
     AuditVerdict,
     CheckpointStatus,
     Finding,
     MemberStatus,
     TermStatus,
+    Verdict,
     WorkerStateName,
     WorkerStatus,
 )
@@ -26,9 +28,8 @@ def create_status(node: Node) -> WorkerStatus:
     state, committed, members = node.state, node.committed_state, _list_members(node)
     term, parent = _describe_term(node), node.roles.router.parent
     summary = summarize_weights(committed.ledger, node.membership)
-    absent = (
-        m.index for m in members if m.state == "unreachable" or m.index in term.lagging_workers
-    )
+    unreachable = (m.index for m in members if m.state == "unreachable")
+    absent = () if node.is_finished else (*unreachable, *term.lagging_workers)
     messages = node.job_log.committer.hard_state.findings
     findings = [Finding(node.index, "lost_commits", message) for message in messages]
     checkpoints = list_checkpoint_statuses(committed.ledger)
@@ -40,9 +41,7 @@ def create_status(node: Node) -> WorkerStatus:
         loss=node.loss if math.isfinite(node.loss) else 0.0,
         neighbors=(parent.peer,) if parent else (),
         membership_version=node.membership.version,
-        audit=_create_verdict(
-            state, summary.missing_workers if node.is_finished else tuple(absent)
-        ),
+        audit=judge_state(state, node.membership, absent),
         missing_workers=summary.missing_workers if node.is_finished else (),
         added_workers=dict(summary.added_workers),
         removed_workers=dict(summary.removed_workers),
@@ -60,6 +59,8 @@ def create_status(node: Node) -> WorkerStatus:
         + max(0, state.plan.round - node.job_log.durable_round),
         checkpoints=checkpoints,
         overrides=committed.ledger.overrides,
+        max_position=state.ledger.model.max_position,
+        first_rounds=list_first_rounds(committed.ledger),
         failed_restore_version=committed.ledger.failed_restore_version,
     )
 
@@ -72,6 +73,11 @@ def list_checkpoint_statuses(ledger: Ledger) -> tuple[CheckpointStatus, ...]:
         for item in ledger.snapshots
         if (file := item.certified)
     )
+
+
+def list_first_rounds(ledger: Ledger) -> dict[int, int]:
+    rounds = ledger.model.accounts["first_round"] * ~ledger.workers["is_member"]
+    return {index: number for index, number in enumerate(rounds.tolist()) if number}
 
 
 def _describe_term(node: Node) -> TermStatus:
@@ -89,18 +95,24 @@ def _describe_term(node: Node) -> TermStatus:
     return TermStatus(name, election.leader, reason, required, slow, lagging)
 
 
-def _create_verdict(state: JobState, missing_workers: tuple[int, ...]) -> AuditVerdict:
-    """The roots check the tracker sum of every round, and the ledger keeps the first failure."""
-    if state.ledger.failed_index:
-        return AuditVerdict("failed", state.ledger.failed_index, None, missing_workers)
-    if not state.plan.round:
-        return AuditVerdict(missing_workers=missing_workers)
-    verdict = AuditVerdict("passed", state.entry.index, 0.0 if state.header else None)
-    return (
-        replace(verdict, verdict="incomplete", missing_workers=missing_workers)
-        if missing_workers
-        else verdict
-    )
+def judge_state(
+    state: JobState, membership: Membership, absent_workers: Iterable[int] = ()
+) -> AuditVerdict:
+    """Return the verdict of `status`, `audit`, the metrics and model files.
+
+    The roots check the tracker sum of every round, and the ledger keeps the first failure.
+    """
+    ledger, is_trained = state.ledger, state.plan.round > 0
+    underweighted = summarize_weights(ledger, membership).missing_workers if is_trained else ()
+    missing = tuple(sorted(membership.members.keys() & {*absent_workers, *underweighted}))
+    if ledger.failed_index:
+        return AuditVerdict("failed", ledger.failed_index, None, missing)
+    if not is_trained:
+        return AuditVerdict(missing_workers=missing)
+    has_rejections = ledger.workers["rejected_file_count"][ledger.workers["is_member"]].any()
+    is_incomplete = missing or has_rejections or state.clip_state.list_disputed_workers()
+    verdict: Verdict = "incomplete" if is_incomplete else "passed"
+    return AuditVerdict(verdict, state.entry.index, 0.0 if state.header else None, missing)
 
 
 def _get_own_state(node: Node) -> WorkerStateName:
@@ -111,15 +123,10 @@ def _get_own_state(node: Node) -> WorkerStateName:
 
 def _list_members(node: Node) -> tuple[MemberStatus, ...]:
     committed_round, statuses = node.committed_state.plan.round, []
-    connected_mask = node.roles.router.subtree_mask | node.discovery.reachable_mask
-    members, header = list_member_statuses(node.state.ledger, node.membership), node.state.header
-    if node.links.live_links and len(node.discovery.reachable_masks) < MAX_HOP_COUNT:
-        connected_mask |= node.state.voter_mask | node.waits.slow_mask
-        if header and not header.round_sum:
-            # A no-op waits only for a quorum, so the voters of the last step count too.
-            step_round = max(1, node.state.plan.round - 1)
-            connected_mask |= create_mask(m.index for m in members if m.round >= step_round)
-    for status in members:
+    connected_mask = node.roles.router.subtree_mask
+    if node.links.live_links:
+        connected_mask |= node.waits.find_connected_workers(node.roles)
+    for status in list_member_statuses(node.state.ledger, node.membership):
         index, round_number = status.index, min(status.round, committed_round)
         state: WorkerStateName = "training" if connected_mask >> index & 1 else "unreachable"
         if index == node.index:

@@ -198,6 +198,10 @@ class Leader:
         if not context.needs_totals:
             return -math.inf if self._needs_no_op(votes) else math.inf
         if not has_enough_totals(context, {i: v.total for i, v in votes.items() if v.total}):
+            if context.roster.is_quorum(self._inbox.answered_mask) and all(
+                vote.total and not vote.total.weight for vote in votes.values()
+            ):
+                self.wait_reason = "rows"
             return math.inf
         self.wait_reason = "stragglers"
         deadline = self._round_deadline.find_deadline(subtree, now)

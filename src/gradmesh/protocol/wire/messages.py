@@ -77,6 +77,7 @@ class PeerState(_Message, frozen=True, tag=0):
         is_pulling: Whether it asks for the receiver's entries.
         missing_vectors: The digests in the receiver's messages of which it asks for a copy.
         rejoining: The workers of `subtree` that ask for time to catch up.
+        connected: The workers that have a path to the leader. Empty if it has none itself.
     """
 
     term: Count
@@ -92,6 +93,7 @@ class PeerState(_Message, frozen=True, tag=0):
     is_pulling: bool = False
     missing_vectors: Annotated[tuple[Digest, ...], Meta(max_length=2 * MAX_WORKER_COUNT + 1)] = ()
     rejoining: EncodedMask = b""
+    connected: EncodedMask = b""
 
 
 class Amendments(_Message, frozen=True, tag=1):

@@ -9,9 +9,9 @@ from gradmesh.protocol.wire.settings import Overrides
 WorkerStateName = Literal["recovering", "training", "unreachable", "stopped", "finished"]
 # No connected quorum; members that have not started; absent workers that may have newer rounds; the
 # gradients of most workers, or the step; the last few gradients; a worker that may be restarting;
-# an intact copy of a restored checkpoint.
+# an intact copy of a restored checkpoint; a worker whose shard has rows.
 WaitReason = Literal[
-    "quorum", "start", "recovery", "gradients", "stragglers", "restart", "checkpoint"
+    "quorum", "start", "recovery", "gradients", "stragglers", "restart", "checkpoint", "rows"
 ]
 # From the least to the most severe.
 Verdict = Literal["passed", "incomplete", "failed"]
@@ -123,6 +123,8 @@ class WorkerStatus(Struct, frozen=True, kw_only=True):
         rejected_file_count: The files of its shard that it does not train on. The driver sets it.
         rejected_files: The path and the cause for the first few of them.
         overrides: As in `Ledger`.
+        max_position: The highest position in the schedule that the model has reached.
+        first_rounds: That of each former member whose training is in the model.
     """
 
     index: int
@@ -151,3 +153,5 @@ class WorkerStatus(Struct, frozen=True, kw_only=True):
     rejected_files: tuple[str, ...] = ()
     has_unverified_weights: bool = False
     overrides: Overrides = {}
+    max_position: int = 0
+    first_rounds: dict[int, int] = {}
