@@ -55,7 +55,7 @@ def _deliver_afterward(amend: Callable[..., Result]) -> Callable[..., Result]:
     @wraps(amend)
     def amend_and_deliver(path: Path, *arguments: Any, **keywords: Any) -> Result:
         result = amend(path, *arguments, **keywords)
-        authority.deliver_amendments(path)
+        authority.deliver_amendments(path, is_retry=False)
         return result
 
     return _accept_strings(amend_and_deliver)

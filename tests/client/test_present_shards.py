@@ -11,7 +11,9 @@ import gradmesh
 from gradmesh.client.cluster import open_cluster
 from gradmesh.client.member_shards import UNKNOWN_SHARD, scale_row_count
 from gradmesh.client.members import add_member
-from gradmesh.client.present_shards import PresentShard, describe_present_shards
+from gradmesh.client.present_shards import PresentShard
+from gradmesh.data.shard_fingerprint import compute_shard_fingerprint
+from gradmesh.data.shards import list_data_files
 from gradmesh.provisioning.kit import load_kit
 from tests.launcher.test_changed_runs import list_shards
 from tests.provisioning.test_deployment import create_site, start_worker, wait_for_members
@@ -58,17 +60,19 @@ def test_remote_shards_are_recognized_and_weighted_after_all_their_files_have_ch
     workspace.set_step_seconds(HOLD_SECONDS)
     workers = [start_worker(workspace, index, f"remote/{index}") for index in range(3)]
     wait_for_members(workspace, [0, 1, 2])
-    signed_shards = load_kit(KITS).get_signed_shards()
     for index in range(3):
         write_days(workspace, f"remote/{index}", index, range(2, 8), 200 * (index + 1))
 
+    def describe_files(index):
+        fingerprint = compute_shard_fingerprint(list_data_files(Path(f"remote/{index}")))
+        return count_rows(f"remote/{index}"), {item.digest for item in fingerprint}
+
     def has_present_reports():
-        shards = describe_present_shards(open_cluster(KITS), range(3))
-        return all(
-            shard.row_count == count_rows(f"remote/{index}")
-            and len(shard.fingerprint) == 4
-            and set(shard.fingerprint).isdisjoint(signed_shards[index].fingerprint)
-            for index, shard in shards.items()
+        reports = [r for a in open_cluster(KITS).query_members().answers for r in a.reports]
+        return len(reports) == 2 * 3 and all(
+            r.files
+            and (r.row_count, set(dict(r.files.digests).values())) == describe_files(r.index)
+            for r in reports
         )
 
     wait_until(has_present_reports, "the reports of the new files")

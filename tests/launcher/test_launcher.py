@@ -49,9 +49,13 @@ def test_a_running_job_answers_status_audit_and_export(workspace):
 
     os.kill(workers[1].pid, signal.SIGSTOP)
     wait_until(lambda: workspace.get_workers()[1].state == "unreachable")
+    wait_until(lambda: workspace.get_workers()[1].applied_weight < 0.5)
     assert "stopped 4 running workers" in workspace.run("stop", "run")
     workspace.finish(launcher, exit_code=1)
-    assert workspace.run_json("audit", "run")["mode"] == "offline"
+    report = gradmesh.audit_job("run")
+    assert (report.mode, report.relative_error, report.violations) == ("offline", 0, ())
+    assert 1 in report.missing_workers
+    assert report.verdict == "incomplete" == gradmesh.export_model("run", "end.safetensors").audit
 
 
 def test_export_names_a_worker_that_was_removed_from_a_stopped_run(workspace):

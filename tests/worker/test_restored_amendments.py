@@ -232,7 +232,7 @@ def test_a_removal_after_the_end_is_not_confirmed(workspace):
     worker = start_worker(workspace, 0)
     wait_for_status(workspace, lambda status: status.workers[0].state == "finished")
 
-    with pytest.raises(gradmesh.GradmeshError, match=r"finished before workers \[2\]"):
+    with pytest.raises(gradmesh.GradmeshError, match="finished before worker 2 was removed"):
         gradmesh.deliver_amendments("kits")
     gradmesh.remove_member("kits", 2, "revoke")
     assert gradmesh.audit_job("kits", 0).removed_workers == {2: 20}
@@ -250,7 +250,7 @@ def test_a_revocation_after_the_end_says_that_the_model_includes_the_worker(work
     gradmesh.remove_member("kits", 2, "revoke")
 
     stop_workers(workspace, [worker])
-    assert "workers [2] were revoked, so its final model includes" in caplog.text
+    assert "worker 2 was revoked, so its final model includes" in caplog.text
 
 
 def test_an_unwritable_copy_of_a_kit_does_not_delay_a_revocation(workspace):

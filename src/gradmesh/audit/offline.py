@@ -5,6 +5,7 @@ from typing import Self
 from msgspec import Struct
 from msgspec.structs import replace
 
+from gradmesh.audit.changes import FailedChange
 from gradmesh.audit.weights import list_underweighted_workers
 from gradmesh.protocol import Finding, Verdict, WeightSummary
 
@@ -17,8 +18,8 @@ class AuditReport(Struct, frozen=True):
             totals, over the norm of that sum. None if a total is missing.
         findings: What workers published although their disks did not hold it, or no longer do.
         applied_weights: Each member's weight, as a fraction of what the objective gives it.
-        underweighted_workers: Those whose applied weight is outside the tolerance. Only in the
-            final model, where it can no longer recover, do absent ones count as missing too.
+        underweighted_workers: Those whose applied weight is outside the tolerance. They count as
+            missing too, unless clipping is the cause.
         clipped_workers: Those that clipping has underweighted. They do not affect the verdict.
         added_workers: The first round of each added member that earlier steps lack.
         removed_workers: The last round of each former member whose effect remains in the model.
@@ -28,6 +29,7 @@ class AuditReport(Struct, frozen=True):
         failed_checks: For each aggregator that has failed a check, the workers that have signed
             that. An honest one fails a check if it ends before it has answered.
         has_unverified_weights: Whether an earlier release may have hidden an absence.
+        failed_changes: The operator's changes that have had no effect.
     """
 
     passed: bool
@@ -44,6 +46,7 @@ class AuditReport(Struct, frozen=True):
     removed_workers: dict[int, int] = {}
     failed_checks: dict[int, list[int]] = {}
     has_unverified_weights: bool = False
+    failed_changes: tuple[FailedChange, ...] = ()
 
     def add_weights(self, summary: WeightSummary) -> Self:
         return replace(

@@ -10,6 +10,7 @@ from collections.abc import Iterable, Mapping
 
 import numpy as np
 
+from gradmesh.audit.changes import find_logged_failures
 from gradmesh.audit.offline import AuditReport
 from gradmesh.protocol import (
     ClipState,
@@ -23,6 +24,7 @@ from gradmesh.protocol import (
     count_attackers,
     is_input_conserved,
     is_job_over,
+    judge_state,
     replay_total,
     summarize_weights,
 )
@@ -42,14 +44,16 @@ def count_final_models(states: Iterable[StoredState], membership: Membership) ->
 def audit_durable_states(
     states: Mapping[int, StoredState], membership: Membership, findings: tuple[Finding, ...] = ()
 ) -> AuditReport:
-    """A missing state, a wrong final weight or a tolerated altered sum makes it incomplete."""
+    """A missing state, a wrong weight or a tolerated altered sum makes it incomplete."""
     missing, summary = membership.members.keys() - states.keys(), WeightSummary({})
     violations, relative_error = _describe_log_faults(states, membership), None
     altered_sums: tuple[int, ...] = ()
+    is_incomplete = False
     if (newest := select_newest_state(states.values())) and newest.head.plan.round:
         summary = summarize_weights(newest.head.ledger, membership)
-        if is_job_over(newest.committed.ledger, membership):
-            missing.update(summary.missing_workers)
+        logged = judge_state(newest.head, membership)
+        missing.update(logged.missing_workers)
+        is_incomplete = logged.verdict != "passed"
     if round_input := _find_latest_input(states):
         relative_error, altered_pushes = _replay_input(round_input, states)
         altered_sums = tuple(push.sender for push in altered_pushes)
@@ -67,7 +71,7 @@ def audit_durable_states(
     )
     clip_state = newest.head.clip_state if newest else ClipState()
     altered_sums = tuple(sorted({*altered_sums, *clip_state.list_disputed_workers()}))
-    is_incomplete = missing or altered_sums
+    is_incomplete |= bool(missing or altered_sums)
     verdict: Verdict = "failed" if violations else "incomplete" if is_incomplete else "passed"
     return AuditReport(
         passed=verdict == "passed",
@@ -78,6 +82,7 @@ def audit_durable_states(
         findings=tuple(dict.fromkeys((*findings, *stored_findings))),
         altered_sums=altered_sums,
         failed_checks={i: clip_state.list_signers(i) for i in sorted(clip_state.failed_checks)},
+        failed_changes=find_logged_failures(newest.committed.ledger, membership) if newest else (),
     ).add_weights(summary)
 
 

@@ -39,7 +39,7 @@ def run_add_command(
         path, site=site, address=address, data_path=data_path, statistics_path=statistics_path
     )
     print(f"added worker {index} with the kit {kit_directory}")
-    run_deliver_command(path)
+    deliver_change(path)
 
 
 @app.command("update")
@@ -55,7 +55,7 @@ def run_update_command(
     from gradmesh.client.members import update_member
 
     update_member(path, index, data_path=data_path, statistics_path=statistics_path)
-    run_deliver_command(path)
+    deliver_change(path)
 
 
 @app.command("remove")
@@ -65,7 +65,7 @@ def run_remove_command(path: KitsPath, indexes: _Indexes = None, site: _Site = N
     from gradmesh.client.members import remove_members
 
     print(f"removed {describe_workers(remove_members(path, indexes or (), site=site))}")
-    run_deliver_command(path)
+    deliver_change(path)
 
 
 @app.command("revoke")
@@ -77,17 +77,18 @@ def run_revoke_command(path: KitsPath, indexes: _Indexes = None, site: _Site = N
 
     # Checkpoint 0 is always retained, and a revocation must not depend on an answer.
     round_number: int | None = 0
+    has_trained = True
     with suppress(GradmeshError):
-        checkpoint = find_checkpoint_without(path, indexes or (), site)
+        has_trained, checkpoint = find_checkpoint_without(path, indexes or (), site)
         round_number = checkpoint.round if checkpoint else None
     indexes = remove_members(path, indexes or (), site=site, action="revoke")
-    if round_number is not None:
+    if has_trained:
         command = shlex.join(["gradmesh", "restore", str(path), "--round", str(round_number)])
-        print(
-            f"the training of {describe_workers(indexes)} remains in the model. To erase it before "
-            f"the job ends, with all training since: {command}"
-        )
-    run_deliver_command(path)
+        remedy = f"To erase it before the job ends, with all training since: {command}"
+        if round_number is None:
+            remedy = "Every checkpoint has it, so only a new job is without it"
+        print(f"the training of {describe_workers(indexes)} remains in the model. {remedy}")
+    deliver_change(path)
 
 
 @app.command("waive")
@@ -100,7 +101,7 @@ def run_waive_command(
 
     waive_workers(path, indexes)
     print(f"the job may continue without the rounds that only workers {indexes} have")
-    run_deliver_command(path)
+    deliver_change(path)
 
 
 @app.command("allow")
@@ -113,7 +114,7 @@ def run_allow_command(
     from gradmesh.client.members import allow_member
 
     allow_member(path, index, factor)
-    run_deliver_command(path)
+    deliver_change(path)
 
 
 @app.command("renew")
@@ -132,9 +133,13 @@ def run_renew_command(
 @app.command("deliver")
 def run_deliver_command(path: KitsPath) -> None:
     """Send the signed changes again, and wait until a quorum has logged them."""
+    deliver_change(path, is_retry=True)
+
+
+def deliver_change(path: Path, *, is_retry: bool = False) -> None:
     from gradmesh.client.authority import deliver_amendments
 
-    if indexes := deliver_amendments(path):
+    if indexes := deliver_amendments(path, is_retry=is_retry):
         print(f"a quorum has logged the change, as workers {indexes} confirm")
     else:
         print("the change is stored in the run, and workers read it when they start")

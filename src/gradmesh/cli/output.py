@@ -6,6 +6,7 @@ from typing import TYPE_CHECKING
 import typer
 
 from gradmesh.client.descriptions import (
+    describe_failed_change,
     describe_wait,
     format_age,
     format_indexes,
@@ -14,10 +15,10 @@ from gradmesh.client.descriptions import (
 
 if TYPE_CHECKING:
     from gradmesh.audit.offline import AuditReport
+    from gradmesh.client.job_status import JobStatus
     from gradmesh.client.rejected_files import WorkerRejections
     from gradmesh.client.report import JobReport
     from gradmesh.client.speedup import AppliedWeights
-    from gradmesh.client.status import JobStatus
     from gradmesh.provisioning.preflight import JobPlan
     from gradmesh.provisioning.tree_layout import TreeLayout
     from gradmesh.training.evaluation import Evaluation
@@ -202,6 +203,8 @@ def print_audit(report: "AuditReport") -> None:
         print(f"  worker {finding.worker} lost synced commits: {finding.message}")
     if report.findings:
         print("  unless such a disk was replaced, restored or corrupt, it does not honor fsync")
+    for change in report.failed_changes:
+        print(f"  {describe_failed_change(change)}")
     for violation in report.violations:
         print(f"  violation: {violation}")
 
@@ -224,7 +227,7 @@ def print_report(report: "JobReport") -> None:
             f"returned to the model that validated best, at schedule position {report.best_round}"
         )
     if report.extension_rounds:
-        print(f"repeated {report.extension_rounds} rounds, to restore the weight of late workers")
+        print(f"repeated {report.extension_rounds} rounds, for repairs of absences or for restores")
     for worker in report.restricted_workers:
         print_limit(worker.index, worker.effective_weight)
     print_missing_workers(report.missing_workers)

@@ -7,7 +7,7 @@ import typer
 from typer import Argument, Option
 
 from gradmesh.cli import output
-from gradmesh.cli.members import run_deliver_command
+from gradmesh.cli.members import deliver_change
 from gradmesh.cli.parameters import IsJson, KitsPath, RunOrKit
 from gradmesh.errors import InputError
 
@@ -36,7 +36,7 @@ def run_set_command(
     for key, (old, new) in changes.items():
         previous = "unchanged" if old == new else f"was {_format_value(old)}"
         print(f"{key} = {_format_value(new)} ({previous})")
-    run_deliver_command(path)
+    deliver_change(path)
 
 
 def _parse_assignment(text: str) -> tuple[str, object]:
@@ -61,7 +61,7 @@ def run_finish_command(path: KitsPath) -> None:
 
     if round_count := finish_job(path):
         print(f"the job will decay its learning rate, and end within {round_count} rounds")
-        run_deliver_command(path)
+        deliver_change(path)
     else:
         print("the job has already finished")
 
@@ -98,4 +98,4 @@ def run_restore_command(
     restore_checkpoint(path, round_number, index=index)
     name = f"of round {round_number}" if index is None else f"with index {index}"
     print(f"the job will continue from the checkpoint {name}")
-    run_deliver_command(path)
+    deliver_change(path)

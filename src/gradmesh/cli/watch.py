@@ -12,7 +12,8 @@ from pathlib import Path
 from gradmesh.audit.weights import is_underweighted
 from gradmesh.cli import output
 from gradmesh.client.descriptions import describe_wait, format_indexes, list_membership_warnings
-from gradmesh.client.status import JobStatus, WorkerSummary, get_job_status
+from gradmesh.client.job_status import JobStatus, WorkerSummary
+from gradmesh.client.status import get_job_status
 from gradmesh.errors import GradmeshError, InputError
 from gradmesh.protocol import LIMITED_WEIGHT
 

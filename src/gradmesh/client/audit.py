@@ -18,7 +18,7 @@ from gradmesh.client.queries import query_all_workers
 from gradmesh.client.rejected_files import WorkerRejections, collect_rejected_files
 from gradmesh.client.run_directory import RunDirectory
 from gradmesh.client.states import read_durable_states, read_findings
-from gradmesh.client.views import select_corroborated, select_view
+from gradmesh.client.views import find_failed_changes, select_corroborated, select_view
 from gradmesh.protocol import AuditVerdict, Finding, WorkerStatus, count_attackers
 from gradmesh.storage.lock import is_directory_locked
 from gradmesh.worker.query_handler import Answer, Query
@@ -45,26 +45,37 @@ def audit_job(path: Path, wait_seconds: float = DEFAULT_WAIT_SECONDS) -> JobAudi
             report = JobAudit(**asdict(report), mode="offline")
             return _add_rejected_files(report, collect_rejected_files(cluster))
         answers = _collect_answers(cluster)
-        view = _select_audited_view(cluster, answers)
-        no_verdict = AuditVerdict(missing_workers=tuple(cluster.membership.members))
-        verdict = view.audit if view else no_verdict
+        report = judge_answers(cluster, answers)
         # A verdict is also incomplete for a moment while the terms of live workers are spreading.
-        is_waiting = verdict.verdict == "incomplete" and not (
-            verdict.snapshot_index and all(map(_has_unreachable_member, answers))
+        is_waiting = report.verdict == "incomplete" and not (
+            report.snapshot_index
+            and (report.rejected_files or all(map(_has_unreachable_member, answers)))
         )
         outdated = list_outdated_workers(cluster, answers)
         if not (is_waiting or outdated) or time.monotonic() >= deadline:
             # Any one worker may have a finding, another final model or too few amendments.
-            answers = _add_all_answers(cluster, answers, Query(attachment="none"))
-            findings = _collect_findings(cluster, answers)
-            report = convert_verdict(verdict, _find_dead_workers(cluster), findings)
-            if violations := _list_disagreements(cluster, answers):
-                violations = (*report.violations, *violations)
-                report = replace(report, passed=False, verdict="failed", violations=violations)
-            rejections = collect_rejected_files(cluster, view, [a.status for a in answers])
-            report = report.add_weights(get_weight_summary(view)) if view else report
-            return _add_rejected_files(report, rejections)
+            all_answers = _add_all_answers(cluster, answers, Query(attachment="none"))
+            return judge_answers(cluster, answers, all_answers)
         time.sleep(_POLL_SECONDS)
+
+
+def judge_answers(
+    cluster: Cluster, answers: Sequence[Answer], all_answers: Sequence[Answer] = ()
+) -> JobAudit:
+    """Return the online audit. Only `answers` need to have the members."""
+    view, all_answers = _select_audited_view(cluster, answers), all_answers or answers
+    verdict = (
+        view.audit if view else AuditVerdict(missing_workers=tuple(cluster.membership.members))
+    )
+    findings = _collect_findings(cluster, all_answers)
+    report = convert_verdict(verdict, _find_dead_workers(cluster), findings)
+    if violations := _list_disagreements(cluster, all_answers):
+        violations = (*report.violations, *violations)
+        report = replace(report, passed=False, verdict="failed", violations=violations)
+    rejections = collect_rejected_files(cluster, view, [a.status for a in all_answers])
+    report = report.add_weights(get_weight_summary(view)) if view else report
+    report = replace(report, failed_changes=find_failed_changes(cluster, view))
+    return _add_rejected_files(report, rejections)
 
 
 def _add_rejected_files(report: JobAudit, rejections: tuple[WorkerRejections, ...]) -> JobAudit:

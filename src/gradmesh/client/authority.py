@@ -101,17 +101,20 @@ def store_amendments(cluster: Cluster, signed_amendments: tuple[bytes, ...]) -> 
     return failures
 
 
-def deliver_amendments(path: Path) -> list[int]:
+def deliver_amendments(path: Path, *, is_retry: bool = True) -> list[int]:
     """Return the workers that have confirmed that a quorum has logged all amendments.
 
-    The result is empty for a run without reachable workers, which read the amendments at start.
+    The result is empty for a stopped run, whose workers read the amendments when they start.
     Raise GradmeshError if the change is pending, or has not reached the model or a worker's kit.
+
+    Args:
+        is_retry: If False, the failure of a change before the last is only a warning.
     """
     cluster, failures = open_cluster(path), []
     if path_exists(cluster.kit_directory / AUTHORITY_KEY_FILE_NAME):
         with open_authority(path) as (cluster, _):
             failures = store_amendments(cluster, cluster.kit.signed_amendments)
-    indexes = send_amendments(cluster, path)
+    indexes = send_amendments(cluster, path, is_retry=is_retry)
     if failures:
         summary = (
             f"the change is stored, and workers {indexes} have logged it, but these copies of "

@@ -47,16 +47,23 @@ def find_checkpoint_index(path: Path, round_number: int) -> int:
     return indexes[round_number]
 
 
+def check_checkpoint_index(cluster: Cluster, index: int) -> None:
+    """The workers of a deployment confirm or reject a restore themselves."""
+    indexes = [item.index for item in _fetch_checkpoints(cluster)[0]] if cluster.run else [index]
+    if index not in indexes:
+        raise InputError(f"the job retains no checkpoint with index {index}; it has {indexes}")
+
+
 def find_checkpoint_without(
     path: Path, indexes: Iterable[int], site: str | None = None
-) -> RetainedCheckpoint | None:
-    """Return the model's newest ancestor from before these workers trained, or None if none has."""
+) -> tuple[bool, RetainedCheckpoint | None]:
+    """Return whether these workers have trained, and the model's newest ancestor from before."""
     cluster = open_cluster(path)
     checkpoints, first_rounds = _fetch_checkpoints(cluster)
     selected = cluster.select_workers(indexes, site)
     first_round = min(filter(None, map(first_rounds.get, selected)), default=0)
     ancestors = (item for item in reversed(checkpoints) if not item.is_discarded)
-    return next((item for item in ancestors if item.round < first_round), None)
+    return first_round > 0, next((item for item in ancestors if item.round < first_round), None)
 
 
 def _fetch_checkpoints(cluster: Cluster) -> tuple[list[RetainedCheckpoint], dict[int, int]]:
@@ -71,8 +78,8 @@ def _fetch_checkpoints(cluster: Cluster) -> tuple[list[RetainedCheckpoint], dict
         return [], {}
     pending = cluster.membership.amendments[view.model_membership_version :]
     last_index = min((a.checkpoint_index for a in pending if a.action == "restore"), default=inf)
-    # A status does not have the first round of a former member.
-    first_rounds = dict.fromkeys(view.removed_workers, 1)
+    # The first round of a worker whose removal is pending is in neither list.
+    first_rounds = dict.fromkeys(view.removed_workers, 1) | view.first_rounds
     first_rounds |= {member.index: member.first_round for member in view.members}
     return _describe_checkpoints(view.checkpoints, last_index), first_rounds
 

@@ -5,7 +5,8 @@ from itertools import groupby
 from typing import TYPE_CHECKING
 
 if TYPE_CHECKING:
-    from gradmesh.client.status import JobStatus
+    from gradmesh.audit.changes import FailedChange
+    from gradmesh.client.job_status import JobStatus
 
 _WAIT_DESCRIPTIONS = {
     "quorum": (
@@ -35,6 +36,10 @@ _WAIT_DESCRIPTIONS = {
         "waiting for the checkpoint that the job has returned to: its copy is damaged or missing, "
         "and no connected worker has sent an intact one. Start any absent worker, or choose "
         "another round from `gradmesh checkpoints`, and run `gradmesh restore`."
+    ),
+    "rows": (
+        "waiting for rows: no connected worker has any within data.window and data.label_delay."
+        "{absent} Deliver labelled files, or change those keys with `gradmesh set`."
     ),
     "restart": (
         "waiting at the last round for workers whose weight is too low.{absent} Start them, or the "
@@ -82,9 +87,14 @@ def list_membership_warnings(status: "JobStatus") -> list[str]:
         warnings.append(describe_outdated_workers(status.outdated_workers))
     if status.has_pending_change:
         warnings.append("a change of this kit is pending: no quorum has logged it yet")
+    warnings += map(describe_failed_change, status.failed_changes)
     if status.has_lost_defense:
         warnings.append(describe_lost_defense(len(status.workers)))
     return warnings
+
+
+def describe_failed_change(change: "FailedChange") -> str:
+    return f"change {change.version} ({change.action}) has failed: {change.message}"
 
 
 def describe_outdated_workers(indexes: Iterable[int]) -> str:

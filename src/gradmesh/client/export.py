@@ -16,6 +16,7 @@ from gradmesh.client.states import (
     read_newest_state,
     read_state_directory,
 )
+from gradmesh.client.views import has_pending_extension
 from gradmesh.data.batch import Batch
 from gradmesh.errors import GradmeshError, InputError
 from gradmesh.layout import ParameterLayout, TensorSpec
@@ -108,6 +109,7 @@ def export_model(path: Path, output_path: Path, worker_index: int | None = None)
             is_finished = is_job_over(state.committed.ledger, membership)
             return _export_checkpoint(checkpoint, output_path, manifest, membership, is_finished)
         trained = _compute_model(store, state, manifest, membership)
+        _check_audit(trained, output_path)
         save_trained_model(output_path, manifest, trained)
         return trained
 
@@ -152,7 +154,7 @@ def _export_deployment(
             "the workers that answer have no quorum, or are recovering, so others may have a "
             "newer model; `gradmesh status` shows their state"
         )
-    is_finished = not view.remaining_rounds
+    is_finished = not (view.remaining_rounds or has_pending_extension(cluster, view))
     return _export_checkpoint(checkpoint, output_path, manifest, cluster.membership, is_finished)
 
 
@@ -171,6 +173,7 @@ def _export_checkpoint(
         is_finished=state.ledger.has_result and is_job_finished,
         is_averaged=is_averaged,
     )
+    _check_audit(trained, output_path)
     if manifest.job.model.kind != "external":
         save_trained_model(output_path, manifest, trained)
     elif is_onnx_path(output_path):
@@ -182,6 +185,15 @@ def _export_checkpoint(
         tensors = _read_module_layout(learner_state).split_vector(model)
         save_tensors(output_path, tensors, encode_metadata(manifest, trained))
     return trained
+
+
+def _check_audit(trained: TrainedModel, output_path: Path) -> None:
+    """A model that lacks a worker is usable. One with a wrong step must replace no other."""
+    if trained.audit == "failed":
+        raise GradmeshError(
+            f"{output_path} was not written: the audit has failed, because the sum of a round was "
+            "wrong; `gradmesh audit` has the details"
+        )
 
 
 def _read_module_layout(state: LearnerState) -> ParameterLayout:

@@ -118,7 +118,8 @@ def check_shard_is_unused(
     ]
     for index, other in others.items():
         overlap = other.measure_overlap(shard, data_path)
-        is_used = (overlap or 0) > 0.5
+        # Two samples of one directory, from different days, may have only one file in common.
+        is_used = (overlap or 0) > (0.5 if data_path or other.path else 0)
         if index in owners and not shard.location.id.startswith(DIRECTORY_ID_PREFIX):
             is_used = True
         elif index in owners:

@@ -15,7 +15,7 @@ from gradmesh.client.authority import (
     sign_amendment,
     store_amendments,
 )
-from gradmesh.client.checkpoints import find_checkpoint_index
+from gradmesh.client.checkpoints import check_checkpoint_index, find_checkpoint_index
 from gradmesh.client.cluster import Cluster
 from gradmesh.client.descriptions import describe_lost_defense, describe_workers
 from gradmesh.client.member_shards import (
@@ -255,6 +255,8 @@ def restore_checkpoint(
     with open_authority(path) as (cluster, authority):
         if round_number is not None:
             index = find_checkpoint_index(path, round_number)
+        elif index is not None:
+            check_checkpoint_index(cluster, index)
         check_job_is_unfinished(cluster)
         kit = sign_amendment(cluster.kit, authority, "restore", checkpoint_index=index)
         store_amendments(cluster, kit.signed_amendments)

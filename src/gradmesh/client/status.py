@@ -8,74 +8,26 @@ import time
 from collections.abc import Sequence
 from pathlib import Path
 
-from msgspec import Struct
-
 from gradmesh.client.amendments import list_outdated_workers, update_membership
+from gradmesh.client.audit import judge_answers
 from gradmesh.client.cluster import Cluster, create_unreachable_error, open_cluster
+from gradmesh.client.job_status import JobStatus, WorkerSummary
 from gradmesh.client.process_table import compute_local_timeout
 from gradmesh.client.queries import query_all_workers
-from gradmesh.client.rejected_files import WorkerRejections, collect_rejected_files
+from gradmesh.client.rejected_files import collect_rejected_files
 from gradmesh.client.reported_rounds import merge_reported_rounds
 from gradmesh.client.run_directory import RunDirectory
 from gradmesh.client.states import read_progress
-from gradmesh.client.views import read_stored_view, select_view
-from gradmesh.monitoring.quality import SiteQuality, compute_row_ages, summarize_sites
-from gradmesh.protocol import Overrides, TermStatus, Verdict, WorkerStateName, WorkerStatus
+from gradmesh.client.views import (
+    find_failed_changes,
+    has_pending_extension,
+    read_stored_view,
+    select_view,
+)
+from gradmesh.monitoring.quality import compute_row_ages, summarize_sites
+from gradmesh.protocol import WorkerStateName, WorkerStatus
 from gradmesh.provisioning.tree_layout import compute_quorum_size
 from gradmesh.worker.query_handler import Query
-
-
-class WorkerSummary(Struct, kw_only=True):
-    """One member.
-
-    Attributes:
-        round: None if the worker of a deployment is unreachable or recovering, or if the worker of
-            a run has lost every record of its round.
-        pid: None unless the worker is running as part of a local run.
-        applied_weight: As in `MemberStatus`. None before the first round.
-        debt: As in `MemberStatus`.
-        newest_row_age_seconds: None without `data.time_column`, and until the worker has reported.
-    """
-
-    index: int
-    round: int | None
-    state: WorkerStateName
-    pid: int | None = None
-    site: str
-    loss: float | None = None
-    effective_weight: float = 1.0
-    applied_weight: float | None = None
-    debt: float = 0.0
-    newest_row_age_seconds: float | None = None
-
-
-class JobStatus(Struct, frozen=True, kw_only=True):
-    """`audit` and `term` are None if no worker answered.
-
-    `outdated_workers` have answered, and lack an amendment of the kit. `repeat_position` is the
-    position in the schedule while the job repeats rounds, and None otherwise. `has_lost_defense`
-    is set while removals have left too few members for the defense. `expected_last_round`
-    includes the repair that the present debts need. `has_pending_change` is set while no quorum has
-    logged an amendment of the kit. `settings` has the keys that the log has changed. Both numbers
-    of rounds are None until a continuous job is told to finish.
-    """
-
-    job_id: str
-    total_rounds: int | None
-    audit: Verdict | None
-    term: TermStatus | None = None
-    quorum_size: int
-    workers: list[WorkerSummary]
-    outdated_workers: list[int] = []
-    repeat_position: int | None = None
-    has_lost_defense: bool = False
-    expected_last_round: int | None = None
-    has_pending_change: bool = False
-    rejected_files: tuple[WorkerRejections, ...] = ()
-    quality: list[SiteQuality] = []
-    has_validation_rows: bool = False
-    is_continuous: bool = False
-    settings: Overrides = {}
 
 
 def get_job_status(path: Path) -> JobStatus:
@@ -113,7 +65,7 @@ def get_job_status(path: Path) -> JobStatus:
         total_rounds=training.last_round,
         is_continuous=training.is_continuous,
         settings=overrides,
-        audit=view.audit.verdict if view else None,
+        audit=judge_answers(cluster, result.answers).verdict if view else None,
         term=view.term if view else None,
         quorum_size=compute_quorum_size(len(workers)),
         workers=list(workers.values()),
@@ -121,9 +73,10 @@ def get_job_status(path: Path) -> JobStatus:
         repeat_position=get_repeat_position(view) if view and not training.is_continuous else None,
         has_lost_defense=cluster.has_lost_defense(len(workers)),
         expected_last_round=training.last_round and expected_last_round,
-        has_pending_change=view is not None
-        and not view.final_digest
-        and view.model_membership_version < cluster.membership.version,
+        has_pending_change=log_view is not None
+        and (not log_view.final_digest or has_pending_extension(cluster, log_view))
+        and log_view.model_membership_version < cluster.membership.version,
+        failed_changes=find_failed_changes(cluster, log_view),
         rejected_files=collect_rejected_files(cluster, view, statuses),
         quality=summarize_sites(reports, view.members if view else ()),
         has_validation_rows=bool(manifest.job.training.validation_fraction),

@@ -14,8 +14,7 @@ from gradmesh.client.authority import (
     store_amendments,
 )
 from gradmesh.client.cluster import Cluster, open_cluster
-from gradmesh.client.states import read_newest_state
-from gradmesh.client.views import select_view
+from gradmesh.client.views import read_stored_view, select_view
 from gradmesh.config_file import convert_document, suggest_name
 from gradmesh.errors import InputError
 from gradmesh.job import Job, check_consistency
@@ -51,13 +50,16 @@ class _Progress(NamedTuple):
     """`job` has all signed changes. `position` is 0 if no worker answers.
 
     Attributes:
+        position: The highest that the job has reached.
         knows_rounds: False after a "finish" whose log entry, which sets the rounds, was not read.
+        clock: The present position, which is lower while a repair repeats rounds.
     """
 
     job: Job
     position: int
     is_finished: bool
     knows_rounds: bool
+    clock: int
 
     def get_value(self, key: str) -> Any:
         table, name = key.split(".")
@@ -98,41 +100,49 @@ def change_settings(path: Path, values: Mapping[str, object]) -> dict[str, tuple
 
 
 def finish_job(path: Path) -> int:
-    """Decay the learning rate, and end the job. Return the most rounds that this takes.
+    """Decay the learning rate, and end the job. Repeating a call does not move the end.
 
-    Repeating a call does not move the end.
+    Returns:
+        The most rounds that this takes without a further repair, or 0 if the job has finished.
     """
     with open_authority(path) as (cluster, authority):
-        job, position, is_finished, _ = _read_progress(cluster)
-        if is_finished:
+        progress = _read_progress(cluster)
+        if progress.is_finished:
             return 0
         if reason := _explain_factory_refusal(cluster, ROUNDS_KEY):
             raise InputError(f"cannot finish the job early: {reason}")
-        store_amendments(
-            cluster, sign_amendment(cluster.kit, authority, "finish").signed_amendments
-        )
-    return min(job.training.decay_rounds, job.training.rounds - position)
+        actions = [
+            amendment.action
+            for amendment in cluster.membership.amendments
+            if amendment.action == "finish" or ROUNDS_KEY in amendment.overrides
+        ]
+        # A restore sets the position back, so a second amendment would give an earlier end.
+        if not (is_repeated := actions[-1:] == ["finish"]):
+            kit = sign_amendment(cluster.kit, authority, "finish")
+            store_amendments(cluster, kit.signed_amendments)
+    training = progress.job.training
+    last_position = training.rounds
+    if not (is_repeated and progress.knows_rounds):
+        last_position = min(last_position, progress.position + training.decay_rounds)
+    return max(1, last_position - progress.clock)
 
 
 def _read_progress(cluster: Cluster) -> _Progress:
     """The rounds after a "finish" are in the log, and in no amendment."""
     overrides: Overrides = {}
-    version = position = 0
+    version = position = clock = 0
     is_finished = False
-    if view := select_view(cluster.query_members().statuses, cluster):
+    if view := select_view(cluster.query_members().statuses, cluster) or read_stored_view(cluster):
         overrides, version = view.overrides, view.model_membership_version
-        position, is_finished = view.clock, view.state == "finished"
-    elif cluster.run and (state := read_newest_state(cluster.run, cluster.membership.members)):
-        ledger = state.committed.ledger
-        overrides, version = ledger.overrides, ledger.membership_version
-        position, is_finished = ledger.model.max_position, ledger.plan.is_final
+        position, clock, is_finished = view.max_position, view.clock, bool(view.final_digest)
     knows_rounds = True
     for amendment in cluster.membership.amendments[version:]:
         overrides = overrides | amendment.overrides
         knows_rounds |= ROUNDS_KEY in amendment.overrides
         knows_rounds &= amendment.action != "finish"
     job = cluster.kit.manifest.job.apply_overrides(overrides)
-    return _Progress(job, position, is_finished and job.training.rounds <= position, knows_rounds)
+    is_finished &= job.training.rounds <= position
+    return _Progress(job, position, is_finished, knows_rounds, clock)
 
 
 def _validate_values(

@@ -2,13 +2,17 @@
 
 from collections.abc import Callable, Sequence
 
+from gradmesh.audit.changes import FailedChange, list_failed_changes
 from gradmesh.client.cluster import Cluster
 from gradmesh.client.states import read_newest_state
 from gradmesh.protocol import (
+    ROUNDS_KEY,
     AuditVerdict,
     TermStatus,
     WorkerStatus,
+    is_job_over,
     list_checkpoint_statuses,
+    list_first_rounds,
     list_member_statuses,
     summarize_weights,
 )
@@ -34,6 +38,8 @@ def read_stored_view(cluster: Cluster) -> WorkerStatus | None:
     if not (cluster.run and (state := read_newest_state(cluster.run, membership.members))):
         return None
     ledger, is_trained = state.head.ledger, bool(state.head.plan.round)
+    checkpoints = list_checkpoint_statuses(ledger)
+    is_over = is_job_over(state.committed.ledger, membership)
     return WorkerStatus(
         index=state.hard_state.owner.index,
         state="stopped",
@@ -48,9 +54,28 @@ def read_stored_view(cluster: Cluster) -> WorkerStatus | None:
         term=TermStatus("", 0),
         model_membership_version=ledger.membership_version,
         remaining_rounds=ledger.remaining_rounds,
-        checkpoints=list_checkpoint_statuses(ledger),
+        checkpoints=checkpoints,
         removed_workers=dict(summarize_weights(ledger, membership).removed_workers),
         overrides=ledger.overrides,
+        clock=ledger.model.position,
+        max_position=ledger.model.max_position,
+        failed_restore_version=ledger.failed_restore_version,
+        first_rounds=list_first_rounds(ledger),
+        final_digest=checkpoints[-1].digest if is_over else b"",
+    )
+
+
+def has_pending_extension(cluster: Cluster, view: WorkerStatus) -> bool:
+    later = cluster.membership.amendments[view.model_membership_version :]
+    return any(int(item.overrides.get(ROUNDS_KEY, 0)) > view.max_position for item in later)
+
+
+def find_failed_changes(cluster: Cluster, view: WorkerStatus | None) -> tuple[FailedChange, ...]:
+    if view is None:
+        return ()
+    is_over = bool(view.final_digest) and not has_pending_extension(cluster, view)
+    return list_failed_changes(
+        cluster.membership, view.model_membership_version, view, is_over=is_over
     )
 
 

@@ -10,10 +10,12 @@ import msgspec
 
 from gradmesh.job import Job
 from gradmesh.migration.jobs import get_first_tables
+from gradmesh.protocol import ROUNDS_KEY
 from gradmesh.provisioning.kit import Kit
 
 # These keys say where files are. The shards themselves are compared by content.
 _RELOCATABLE_KEYS = ("data.shards", "data.holdout")
+_SECRET_KEY = "data.hash_key"
 
 
 def describe_job_changes(
@@ -26,7 +28,10 @@ def describe_job_changes(
     first_values, given_before = map(_flatten_tables, first_tables)
     given = _flatten_tables(document)
     keys = {"sites", *given, *given_before}
-    if "training.rounds" in given.keys() ^ given_before.keys() and not manifest.gossip_job:
+    has_set_rounds = ROUNDS_KEY in given and given[ROUNDS_KEY] == overrides.get(ROUNDS_KEY)
+    if ROUNDS_KEY in given.keys() ^ given_before.keys() and not (
+        manifest.gossip_job or has_set_rounds
+    ):
         # Its default depends on whether the file sets `rounds`.
         keys.add("training.early_stopping")
     for key in sorted(values.keys() & keys):
@@ -34,7 +39,8 @@ def describe_job_changes(
         is_unchanged |= key in overrides and values[key] == overrides[key]
         if not (is_unchanged or values[key] == run_values.get(key) or key in _RELOCATABLE_KEYS):
             before = first_values[key] if key in given_before else run_values.get(key)
-            yield f"{key} was {_format_value(before)} and is now {_format_value(values[key])}"
+            change = f"was {_format_value(before)} and is now {_format_value(values[key])}"
+            yield f"{key} {'has changed' if key == _SECRET_KEY else change}"
 
 
 def _flatten_tables(tables: Job | dict[str, Any]) -> dict[str, Any]:

@@ -11,6 +11,7 @@ from gradmesh.client.process_table import NO_EXIT_CODE, is_process_suspended
 from gradmesh.client.states import read_progress
 from gradmesh.client.stop import send_signal
 from gradmesh.errors import DivergenceError, GradmeshError, InputError
+from gradmesh.launcher.amendment_sender import AmendmentSender
 from gradmesh.launcher.processes import WorkerProcesses
 from gradmesh.provisioning.kit import load_kit, read_amendments
 from gradmesh.worker.components import WorkerComponents
@@ -107,6 +108,7 @@ class Launcher:
         kit = load_kit(self._run.kits_directory)
         self._job = kit.manifest.job
         self._membership = kit.create_membership()
+        self._sender = AmendmentSender(self._run)
         self._restarts: dict[int, _Restart] = {}
         self._finished_count = self._max_round = 0
         self._finish_deadline = math.inf
@@ -130,6 +132,7 @@ class Launcher:
                 self._injector.run_for(_POLL_SECONDS + _POLL_SECONDS_PER_WORKER * worker_count)
             self._listener.show_progress(self._measure_progress())
         finally:
+            self._sender.cancel_delivery()
             self._processes.stop_workers(range(self._membership.index_count))
 
     def _adopt_workers(self) -> None:
@@ -155,6 +158,8 @@ class Launcher:
                 row["round"] = max(row["round"], progress.round)
         if self._restarts:
             self._listener.show_event(f"adopted {len(self._restarts)} running workers")
+            if self._membership.version:
+                self._sender.start_delivery()
 
     def _start_workers_together(self) -> None:
         """Hold the workers back until all have loaded their shards.
@@ -194,6 +199,7 @@ class Launcher:
                 message = " ".join(["operator:", amendment.action, *values])
             self._listener.show_event(message)
         if amendments:
+            self._sender.start_delivery()
             self._processes.stop_workers(self._membership.former_members)
 
     def _supervise_worker(self, index: int) -> None:

@@ -42,5 +42,7 @@ def encode_metadata(manifest: Manifest, trained: TrainedModel) -> dict[str, str]
     }
     if trained.has_unverified_weights:
         fields["has_unverified_weights"] = True
+    if trained.failed_changes:
+        fields["failed_changes"] = trained.failed_changes
     metadata = {key: msgspec.json.encode(value).decode() for key, value in fields.items()}
     return metadata | {"job_id": manifest.job_id, "audit": trained.audit}

@@ -5,6 +5,7 @@ from collections.abc import Mapping
 from msgspec import Struct
 
 from gradmesh.arrays import FloatVector
+from gradmesh.audit.changes import FailedChange, find_logged_failures
 from gradmesh.protocol import (
     CheckpointId,
     JobState,
@@ -13,6 +14,7 @@ from gradmesh.protocol import (
     StoredState,
     Verdict,
     is_job_over,
+    judge_state,
     read_checkpoint,
     summarize_weights,
 )
@@ -56,20 +58,19 @@ class TrainedModel(Struct, frozen=True):
     added_workers: Mapping[int, int] = {}
     audit: Verdict = "incomplete"
     is_averaged: bool = False
+    failed_changes: tuple[FailedChange, ...] = ()
 
 
 def describe_model(model: FloatVector, state: JobState, membership: Membership) -> TrainedModel:
     ledger, summary = state.ledger, summarize_weights(state.ledger, membership)
-    rejected_counts = ledger.workers["rejected_file_count"][ledger.workers["is_member"]]
-    is_incomplete = (
-        summary.missing_workers or rejected_counts.any() or state.clip_state.list_disputed_workers()
-    )
-    audit: Verdict = (
-        "failed" if ledger.failed_index else "incomplete" if is_incomplete else "passed"
-    )
-    is_finished = is_job_over(ledger, membership)
     return TrainedModel(
-        model, ledger.round, ledger.model_position, is_finished, *summary, audit=audit
+        model,
+        ledger.round,
+        ledger.model_position,
+        is_job_over(ledger, membership),
+        *summary,
+        audit=judge_state(state, membership).verdict,
+        failed_changes=find_logged_failures(ledger, membership),
     )
 
 
