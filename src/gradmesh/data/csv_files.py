@@ -21,6 +21,7 @@ from gradmesh.data.columns import ColumnSelection
 from gradmesh.data.config import normalize_name
 from gradmesh.data.csv_escapes import convert_escapes, detect_escapes
 from gradmesh.data.data_file import DataFile
+from gradmesh.data.values import NUMBER_PATTERN
 from gradmesh.errors import InputError
 from gradmesh.objects import ObjectPath
 from gradmesh.paths import read_range
@@ -28,6 +29,7 @@ from gradmesh.paths import read_range
 CODECS = {".gz": "gzip", ".bz2": "bz2", ".zst": "zstd", ".lz4": "lz4"}
 _DELIMITERS = ",;\t|"
 _HEADER_SEARCH_LINE_COUNT = 50
+_NUMBER = re.compile(NUMBER_PATTERN)
 _BLOCK_BYTES = 1 << 20
 # Each column of a chunk has a fixed cost, so a chunk of a wide file joins several blocks.
 _COLUMNS_PER_BLOCK = 16
@@ -168,8 +170,20 @@ def _find_header(file: DataFile, selection: ColumnSelection) -> _Header | None:
     def count_matches(header: _Header) -> int:
         return len(set(map(normalize_name, header.names)) & {*required, *selection.expected})
 
-    # A title line can equal a column name, but it has fewer fields than the header.
-    header = max(candidates, key=lambda item: (count_matches(item), sum(map(bool, item.names))))
+    def count_names(header: _Header) -> int:
+        return sum(map(bool, header.names))
+
+    def makes_data_row(line: _Header) -> bool:
+        """Return whether `line` is the header of `best`, although it can lack some names."""
+        is_wide = 2 * count_names(line) > count_names(best) and line.delimiter == best.delimiter
+        if count_matches(line) == count_matches(best) > 0:
+            return is_wide
+        may_be_data = not count_matches(best) or any(map(_NUMBER.fullmatch, best.names))
+        return is_wide and may_be_data and len(line.names) >= len(best.names)
+
+    # A title line can equal a column name, but it has fewer fields than the header. So can a value.
+    best = max(candidates, key=lambda item: (count_matches(item), count_names(item)))
+    header = next(filter(makes_data_row, candidates[: best.line_index * len(_DELIMITERS)]), best)
     if required and count_matches(header) == 0:
         raise InputError(
             f"{file}: no header row with column {', '.join(map(repr, required))} in the first "

@@ -71,7 +71,9 @@ def normalize_keys(
     if version > 2:
         _reject_truncated_keys(column, text)
     text = _rewrite_matches(text, b":", _TIME_PATTERN, _trim_fractions)
-    return _rewrite_matches(text, b"-", values.TIMESTAMP_PATTERN, _convert_to_utc), key_indices
+    # Stored encodings and validation roles have a time with a decimal comma as it is written.
+    pattern = values.TIMESTAMP_PATTERN.replace("[.,]", "[.]")
+    return _rewrite_matches(text, b"-", pattern, _convert_to_utc), key_indices
 
 
 def _reject_truncated_keys(column: Column, text: pa.Array) -> None:

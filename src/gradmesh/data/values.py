@@ -4,6 +4,7 @@ A value is converted, recognized as null, or rejected. It is never replaced sile
 """
 
 import time
+from bisect import bisect_left
 from contextlib import suppress
 
 import numpy as np
@@ -27,7 +28,7 @@ BOOLEAN_SPELLINGS = (
 )
 ALL_BOOLEAN_ALIASES = {text: key for aliases in BOOLEAN_SPELLINGS for text, key in aliases.items()}
 _ZONE_PATTERN = r"( ?(z|utc|[+-]\d\d(:?\d\d)?))"
-_TIME_PATTERN = r"[t ]\d\d:\d\d(:\d\d(\.\d{1,9})?)?"
+_TIME_PATTERN = r"[t ]\d\d:\d\d(:\d\d([.,]\d{1,9})?)?"
 TIMESTAMP_PATTERN = rf"^\d{{4}}-\d\d-\d\d({_TIME_PATTERN}{_ZONE_PATTERN}?)?$"
 NULL_TOKENS = ("", "null", "nan", "n/a", "#n/a", "<na>", "\\n")
 # These can be keys ("NA" is Namibia), so they are nulls only in numeric and timestamp columns.
@@ -161,17 +162,24 @@ def _parse_timestamp_text(column: Column) -> pa.Array:
     problem = "the value is not an ISO 8601 timestamp; write it like 2024-01-31T13:45:00Z"
     _require_pattern(column, text, TIMESTAMP_PATTERN, problem)
     has_zone = pc.match_substring_regex(text, f"{_TIME_PATTERN}{_ZONE_PATTERN}$")
-    text = pc.replace_substring_regex(text, r"\.\d+", "")
+    text = pc.replace_substring_regex(text, r"[.,]\d+", "")
     text = pc.replace_substring(pc.ascii_upper(text), "UTC", "Z")
     text = pc.replace_substring_regex(text, " ([Z+-])", r"\1")
     utc_type = pa.timestamp("s", "UTC")
-    try:
-        return pc.coalesce(
-            pc.if_else(has_zone, text, None).cast(utc_type),
-            pc.if_else(has_zone, None, text).cast(pa.timestamp("s")).cast(utc_type),
-        )
-    except pa.ArrowInvalid:
-        raise column.build_error("a date or time does not exist; correct it") from None
+
+    def cast_rows(row_count: int) -> pa.Array | None:
+        rows, is_zoned = text[:row_count], has_zone[:row_count]
+        with suppress(pa.ArrowInvalid):
+            return pc.coalesce(
+                pc.if_else(is_zoned, rows, None).cast(utc_type),
+                pc.if_else(is_zoned, None, rows).cast(pa.timestamp("s")).cast(utc_type),
+            )
+        return None
+
+    if (times := cast_rows(len(text))) is None:
+        index = bisect_left(range(1, len(text)), True, key=lambda count: cast_rows(count) is None)
+        raise column.build_error("the date or time does not exist; correct it", index)
+    return times
 
 
 def _convert_to_floats(
