@@ -188,6 +188,35 @@ def test_rows_with_a_null_identifier_are_not_validated_after_a_rewrite(tmp_path)
     assert len(validated) > 150 and trained.isdisjoint(validated)
 
 
+def write_days(directory, name, rows, edited_rows=()):
+    rows = np.array(rows)
+    times = pa.array(19_000 + rows.astype(np.int32) // 500, pa.date32())
+    write_rows(directory, name, rows, time=times, amount=rows % 997 + np.isin(rows, edited_rows))
+
+
+@pytest.mark.parametrize("edited_rows", [range(3000), range(1000, 1200)])
+@pytest.mark.parametrize("change", ["rewrite", "deletion-first"])
+def test_edit_of_rows_that_their_values_identify_ends_the_validation(tmp_path, change, edited_rows):
+    write_days(tmp_path, "a.csv", range(3000))
+    write_days(tmp_path, "b.csv", range(3000, 3500))
+    with open_worker(tmp_path, "values") as worker:
+        assert apply_change(worker, 0)
+        if change == "deletion-first":
+            (tmp_path / "shard/a.csv").unlink()
+            assert apply_change(worker, 5)
+    write_days(tmp_path, "a.csv", range(3000), edited_rows)
+    with open_worker(tmp_path, "values") as worker:
+        assert (apply_change(worker, 10), worker.events) == (set(), ["validation_disabled"])
+
+
+def test_rolling_export_with_late_rows_is_no_edit(tmp_path):
+    write_days(tmp_path, "a.csv", range(3000))
+    with open_worker(tmp_path, "values") as worker:
+        for step_index, start in enumerate(range(0, 3000, 300)):
+            write_days(tmp_path, "a.csv", range(start, start + 3000)[::-1])
+            assert len(apply_change(worker, step_index)) > 200
+
+
 def test_scan_selects_the_rows_before_training_uses_the_files(tmp_path, monkeypatch):
     write_rows(tmp_path, "a.parquet", range(1000))
     with open_worker(tmp_path, "number") as worker:

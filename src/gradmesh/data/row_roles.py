@@ -15,7 +15,7 @@ from numpy.typing import NDArray
 from gradmesh.data import keys
 from gradmesh.data.batch import Batch
 from gradmesh.data.columns import Column, ColumnSelection
-from gradmesh.data.config import DataConfig
+from gradmesh.data.config import DataConfig, normalize_name
 from gradmesh.data.data_file import DataFile
 from gradmesh.data.encoding import FeatureEncoding
 from gradmesh.data.files import is_parquet, read_chunks
@@ -23,7 +23,8 @@ from gradmesh.data.labels import parse_labels_and_weights, select_columns
 from gradmesh.data.profiling import ColumnKind
 from gradmesh.data.reader import encode_training_chunk, list_columns
 from gradmesh.data.row_identity import Hashes, RowIdentity, hash_values
-from gradmesh.data.sources import ALL_TIMES, TimeRange, count_group_rows, filter_chunk
+from gradmesh.data.sources import ALL_TIMES, Source, TimeRange, count_group_rows, filter_chunk
+from gradmesh.data.time_window import read_source_chunks
 from gradmesh.kernels.hashing import generate_integers, mix_integers
 
 _Chunk = dict[str, Column]
@@ -88,6 +89,17 @@ class RowRoles(Struct, frozen=True):
         if chunk is None or id_column not in chunk:
             return chunk is None
         return bool((_hash_identifiers(chunk[id_column], encoding) != keys.NULL_HASH).any())
+
+    def hash_withheld_rows(
+        self, source: Source, encoding: FeatureEncoding, config: DataConfig
+    ) -> Iterator[Hashes]:
+        """Yield a hash of the time and one of the features, for each withheld row."""
+        time_name = normalize_name(config.time_column or encoding.timestamp_features[0].name)
+        selection = ColumnSelection(dict.fromkeys([*encoding.get_column_names(), time_name]))
+        for chunk in read_source_chunks(source, selection, config):
+            hashes = _hash_features(chunk, encoding)
+            rows = np.column_stack([hash_values(chunk[time_name], "timestamp"), hashes])
+            yield rows[self._select_hashes(hashes)]
 
     def _select_hashes(self, hashes: Hashes) -> NDArray[np.bool_]:
         draws = mix_integers(hashes ^ generate_integers(self.seed, 1))

@@ -46,6 +46,7 @@ from gradmesh.data.row_cache import (
     pack_rows,
     unpack_rows,
 )
+from gradmesh.data.row_identity import RowIdentity
 from gradmesh.data.row_roles import RowRoles
 from gradmesh.data.segments import SegmentPartition, StratifiedPartition, Stripes, plan_segments
 from gradmesh.data.shards import list_data_files
@@ -169,6 +170,23 @@ class ShardSampler:
         """Whether its rows have only their numbers, and it is small enough to be read whole."""
         is_numbered = self._roles is not None and self._roles.identity.uses_row_numbers
         return is_numbered and self._segment_count == 1
+
+    @property
+    def needs_row_samples(self) -> bool:
+        """As `needs_content_digests`, for rows that only their values identify."""
+        identity = self._roles.identity if self._roles else RowIdentity()
+        return identity.id_column is None and identity.uses_values and self._segment_count == 1
+
+    def hash_withheld_rows(self, source: Source) -> bytes:
+        assert self._roles is not None
+        content = bytearray()
+        for hashes in self._roles.hash_withheld_rows(source, self._encoding, self._config):
+            self.check_cancellation()
+            content += hashes.tobytes()
+        return bytes(content)
+
+    def check_cancellation(self) -> None:
+        self._memo.check_cancellation()
 
     def has_row_identity(self, file: DataFile) -> bool:
         return self._roles is not None and self._roles.has_identity(file, self._encoding)

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from gradmesh.data.batch import Batch, BatchSource, concatenate_batches, select_rows, slice_batch
+from gradmesh.data.edited_rows import RowSamples, update_samples
 from gradmesh.data.growing_shard import GrowingShard, get_latest_sampler
 from gradmesh.data.row_cache import pack_rows, unpack_rows
 from gradmesh.data.sampler import ShardSampler
@@ -119,7 +120,10 @@ class ShardSplit:
         }
         if previous and previous == replace(previous, **fields):
             return previous
-        record = replace(self._collect_rows(source), **fields)
+        samples, is_edited = update_samples(previous.samples if previous else RowSamples(), source)
+        record = replace(self._collect_rows(source), samples=samples, **fields)
+        if is_edited:
+            return record.revoke_trust()
         return track_changes(previous, record, source) if previous else record
 
     def _collect_rows(self, source: CountedSource) -> ValidationRecord:

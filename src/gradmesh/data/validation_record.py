@@ -1,7 +1,7 @@
 """A worker's copy of its validation rows, and its record of whether a rewrite changed any role.
 
 Roles need no state. The copy saves a restart the search for the rows, and the record matters only
-for rows that have no other identity than their number in a file.
+for rows that have no other identity than their values, or their number in a file.
 """
 
 import logging
@@ -14,6 +14,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from gradmesh.data.data_file import DataFile
+from gradmesh.data.edited_rows import RowSamples
 from gradmesh.data.growing_shard import EventWriter
 from gradmesh.data.sampler import ShardSampler
 from gradmesh.data.sources import ALL_TIMES, TimeRange
@@ -59,6 +60,7 @@ class ValidationRecord(Struct, frozen=True):
     times: TimeRange = ALL_TIMES
     has_weights: bool = False
     versions_digest: int = 0
+    samples: RowSamples = RowSamples()
 
     @property
     def is_trusted(self) -> bool:
@@ -108,6 +110,7 @@ def list_entries(sampler: ShardSampler, previous: ValidationRecord | None) -> tu
     known = {(e.name, e.size, e.modified_ns): e for e in previous.files} if previous else {}
 
     def create_entry(file: DataFile) -> FileEntry:
+        sampler.check_cancellation()
         try:
             with translate_os_errors(file.path):
                 status = file.path.stat()
@@ -115,7 +118,7 @@ def list_entries(sampler: ShardSampler, previous: ValidationRecord | None) -> tu
             key = _get_entry_name(file), size, status.st_mtime_ns
             entry = known.get(key) or FileEntry(*key, _read_tail_digest(file, size))
             if sampler.needs_content_digests and not entry.content_digest:
-                return replace(entry, content_digest=_read_content_digest(file, size))
+                return replace(entry, content_digest=_read_content_digest(file, size, sampler))
             return entry
         except ReadError as error:
             # The file may be deleted or archived.
@@ -149,7 +152,7 @@ def track_changes(
             return False
         # An edit of one label, which keeps the size and the tail, renumbers all later rows.
         if entry.content_digest:
-            return _read_content_digest(file, entry.size) == entry.content_digest
+            return _read_content_digest(file, entry.size, sampler) == entry.content_digest
         return has_same_rows or sampler.has_row_identity(file)
 
     added, removed = set(files).difference(previous.files), set(previous.files).difference(files)
@@ -185,10 +188,11 @@ def _read_tail_digest(file: DataFile, size: int) -> int:
     return 0
 
 
-def _read_content_digest(file: DataFile, size: int) -> int:
+def _read_content_digest(file: DataFile, size: int, sampler: ShardSampler) -> int:
     digest = xxhash.xxh3_64()
     with translate_os_errors(file.path), suppress_absence(), file.path.open("rb") as stream:
         while size and (block := stream.read(min(size, _BLOCK_BYTES))):
+            sampler.check_cancellation()
             digest.update(block)
             size -= len(block)
     return digest.intdigest()
