@@ -29,3 +29,11 @@ def test_names_and_paths_are_utf8_in_an_ascii_locale(workspace, monkeypatch):
     assert "höhe" in workspace.run("check", "job.toml")
     workspace.run(*TRAIN)
     assert workspace.run_json("status", "run")["workers"][0]["site"] == "zürich"
+
+
+def test_a_worker_keeps_its_exit_code_if_its_output_cannot_be_written(workspace):
+    provision_weight_job(workspace, 1, 3)
+    arguments = ("kits/worker-0", "--data", "absent.csv", "--state-directory", "state")
+    with open("/dev/full", "w") as output:
+        worker = workspace.start("worker", *arguments, stdout=output, stderr=output)
+        assert worker.wait(TIMEOUT_SECONDS) == 2

@@ -4,6 +4,7 @@ import io
 import os
 import select
 import sys
+from contextlib import suppress
 from typing import Any, TextIO
 
 _STALL_TIMEOUT_MILLISECONDS = 200
@@ -18,7 +19,10 @@ class _LossyWriter(io.FileIO):
         poller = select.poll()
         poller.register(self, select.POLLOUT)
         self._is_stalled = not poller.poll(0 if self._is_stalled else _STALL_TIMEOUT_MILLISECONDS)
-        return len(data) if self._is_stalled else os.write(self.fileno(), data[: select.PIPE_BUF])
+        with suppress(OSError):
+            if not self._is_stalled:
+                return os.write(self.fileno(), data[: select.PIPE_BUF])
+        return len(data)
 
 
 def enable_utf8() -> None:
@@ -31,7 +35,7 @@ def enable_utf8() -> None:
 
 
 def install_lossy_streams() -> None:
-    """Drop output while its reader is stalled. A closed stream is None, and stays so."""
+    """Drop output that stalls or fails. A closed stream is None, and stays so."""
     sys.stdout = sys.stdout and _create_lossy_stream(sys.stdout)
     sys.stderr = sys.stderr and _create_lossy_stream(sys.stderr)
 

@@ -3,6 +3,7 @@
 import json
 import logging
 import re
+from contextlib import suppress
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -44,7 +45,11 @@ from gradmesh.storage.segments import CorruptLogError
 from gradmesh.training.model_file import save_tensors
 from gradmesh.training.moving_average import AveragingLearner, get_average
 from gradmesh.training.onnx_file import is_onnx_path
-from gradmesh.worker.job_worker import create_checked_trainer, create_worker_learner
+from gradmesh.worker.job_worker import (
+    add_missing_tensors,
+    create_checked_trainer,
+    create_worker_learner,
+)
 from gradmesh.worker.model_output import encode_metadata, save_trained_model
 from gradmesh.worker.publication import (
     TrainedModel,
@@ -55,11 +60,15 @@ from gradmesh.worker.publication import (
 _logger = logging.getLogger(__name__)
 
 
+class _MissingRowsError(Exception):
+    """A step repeats the module's forward pass, because that writes to the model."""
+
+
 class _NoRows:
     """The `BatchSource` of a learner that only replays a log."""
 
     def read_batch(self, step_index: int) -> Batch:
-        raise GradmeshError(f"an export has no shard, but its learner read minibatch {step_index}")
+        raise _MissingRowsError(step_index)
 
 
 def export_model(path: Path, output_path: Path, worker_index: int | None = None) -> TrainedModel:
@@ -102,16 +111,20 @@ def export_model(path: Path, output_path: Path, worker_index: int | None = None)
         )
         if membership.has_later_restore(state.committed.ledger.membership_version):
             _logger.warning("a restore is pending, and will discard training that this model has")
-        if manifest.job.model.kind == "external":
-            # A replay of the later entries would need the program's optimizer.
-            if (checkpoint := _read_newest_checkpoint(store, state)) is None:
-                return None
-            is_finished = is_job_over(state.committed.ledger, membership)
-            return _export_checkpoint(checkpoint, output_path, manifest, membership, is_finished)
-        trained = _compute_model(store, state, manifest, membership)
-        _check_audit(trained, output_path)
-        save_trained_model(output_path, manifest, trained)
-        return trained
+        # A replay of the later entries can need a program's optimizer, or the worker's rows.
+        with suppress(_MissingRowsError):
+            if manifest.job.model.kind != "external":
+                trained = _compute_model(store, state, manifest, membership)
+                _check_audit(trained, output_path)
+                save_trained_model(output_path, manifest, trained)
+                return trained
+        if (checkpoint := _read_newest_checkpoint(store, state)) is None:
+            raise GradmeshError(
+                f"{path} has no trained model in a checkpoint of this release, and only a worker "
+                "can replay this model's log; let the job train until its next checkpoint"
+            )
+        is_finished = is_job_over(state.committed.ledger, membership)
+        return _export_checkpoint(checkpoint, output_path, manifest, membership, is_finished)
 
     if (trained := read_state_directory(path, export_state, _raise_corruption_error)) is None:
         raise GradmeshError(f"{path} has no trained model; retry once the worker is training")
@@ -123,9 +136,9 @@ def _compute_model(
 ) -> TrainedModel:
     if (model := read_final_model(store, state)) is not None:
         return describe_model(model, state.committed, membership)
-    learner = create_worker_learner(
-        manifest, create_checked_trainer(manifest), _NoRows(), 0, has_shard=False
-    )
+    trainer = create_checked_trainer(manifest)
+    manifest = add_missing_tensors(manifest, trainer)
+    learner = create_worker_learner(manifest, trainer, _NoRows(), 0, has_shard=False)
     replay_log(store, state, learner, state.committed.entry.index)
     trained = describe_model(learner.get_parameters(), state.committed, membership)
     if isinstance(learner, AveragingLearner) and state.committed.plan.needs_gradients:

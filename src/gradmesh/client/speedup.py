@@ -53,7 +53,10 @@ def _measure_weights(manifest_directory: Path, state: StoredState | None) -> App
     round_count = min(
         ledger.round - ledger.skipped_rounds, ledger.model.step_count + ledger.extension_rounds
     )
-    minibatch_count = round_count * manifest.job.training.min_local_steps
+    minibatch_count: float = round_count * manifest.job.training.min_local_steps
+    if {"training.batch_size", "training.local_steps"} & ledger.overrides.keys():
+        # The ledger does not have the round of that change, so the fastest worker is the ideal.
+        minibatch_count = ledger.plan.cursors.max() * round_count / ledger.model.step_count
     speeds = {i: count / minibatch_count for i in weights if (count := ledger.plan.get_cursor(i))}
     mean_weight = statistics.fmean(weights.values())
     return AppliedWeights(

@@ -86,9 +86,8 @@ def run_worker(
     """
     index, manifest = get_worker_index(kit), kit.manifest
     trainer = create_checked_trainer(manifest)
-    if not manifest.tensors:
-        manifest = replace(manifest, tensors=describe_tensors(manifest, trainer.layout))
-        kit = dataclasses.replace(kit, manifest=manifest)
+    manifest = add_missing_tensors(manifest, trainer)
+    kit = dataclasses.replace(kit, manifest=manifest)
     limit_threads(thread_count)
     create_model = partial(create_initial_model, kit, trainer)
     membership = kit.create_membership()
@@ -193,6 +192,11 @@ def create_checked_trainer(manifest: Manifest) -> Trainer:
             "install the model code that the job was provisioned with"
         )
     return trainer
+
+
+def add_missing_tensors(manifest: Manifest, trainer: Trainer) -> Manifest:
+    """A manifest of 0.3.0 or earlier has none. They decide which tables are sparse."""
+    return replace(manifest, tensors=manifest.tensors or describe_tensors(manifest, trainer.layout))
 
 
 def create_sampler(

@@ -90,7 +90,8 @@ def run_learner(
         step_index = recovery.state.head.plan.get_cursor(index)
         with open_learner(step_index, event_log) as learner:
             host.wait_for_start()
-            clock = host.create_clock(settings.network.liveness_timeout_seconds / TICKS_PER_TIMEOUT)
+            network = settings.apply_overrides(membership.overrides).network
+            clock = host.create_clock(network.liveness_timeout_seconds / TICKS_PER_TIMEOUT)
             signer = CertificateSigner(job_id, kit.credentials, membership)
             condition = recovery.get_condition(consume_first_start(job_id, index))
             arguments = (recovery.state, recovery.store, learner, signer, condition)
