@@ -201,7 +201,9 @@ def test_a_suspended_worker_is_unreachable_within_two_liveness_timeouts(round_se
 
 def test_restarted_workers_never_list_dead_ones_as_training():
     simulator = start_job(5)
-    stop_workers(simulator, range(5))
+    stop_workers(simulator, [1])
+    simulator.queue.run_for(1)
+    stop_workers(simulator, [0, 2, 3, 4])
     start_workers(simulator, [0, 1])
     for _ in range(40):
         simulator.queue.run_for(0.1)

@@ -93,10 +93,10 @@ class WaitReport:
         }
 
     def _sample_connected_workers(self, roles: TermRoles) -> int:
-        """The voters of an entry count only when it is new, and so never those of a stored log."""
-        context = roles.inbox.context
-        is_new = self._sampled_head not in (None, context.head)
-        return _get_leader_subtree(roles) | context.present_mask * is_new
+        """The voters of an entry count only if it is new. Without a quorum, it is from a log."""
+        context, mask = roles.inbox.context, _get_leader_subtree(roles)
+        is_new = self._sampled_head not in (None, context.head) and context.roster.is_quorum(mask)
+        return mask | context.present_mask * is_new
 
 
 def _get_leader_subtree(roles: TermRoles) -> int:
