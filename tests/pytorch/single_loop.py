@@ -12,12 +12,22 @@ from tests.pytorch.lockstep import create_step
 class SingleLoop:
     """A `Learner`. `run_body` takes the round, and sets the gradients."""
 
-    def __init__(self, module, optimizer, run_body, schedulers=(), reads_round=True, rank=0):
+    def __init__(
+        self, module, optimizer, run_body, schedulers=(), reads_round=True, rank=0, loop_state=None
+    ):
         self.optimizers = optimizer if isinstance(optimizer, list) else [optimizer]
         self.replica = Replica(
-            FlatModule(module, find_row_tables(module)), self.optimizers, schedulers, 10_000
+            FlatModule(module, find_row_tables(module)),
+            self.optimizers,
+            schedulers,
+            10_000,
+            loop_state=loop_state,
         )
-        flags = {"has_loop_state": False, "is_first_start": False, "has_initial_values": True}
+        flags = {
+            "has_loop_state": loop_state is not None,
+            "is_first_start": False,
+            "has_initial_values": True,
+        }
         self.learner = LoopLearner(
             self.replica, 1.0, TrainingConfig(local_steps=1), **flags, rank=rank
         )

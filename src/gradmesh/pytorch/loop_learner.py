@@ -12,6 +12,7 @@ journal/replicated-optimizer.md and journal/undeclared-counters.md have the alte
 
 import math
 from collections.abc import Callable, Generator
+from dataclasses import replace
 from itertools import takewhile
 from typing import NamedTuple, TypeVar
 
@@ -25,6 +26,7 @@ from gradmesh.migration.pytorch_state import (
     is_converted_state,
 )
 from gradmesh.protocol import Gradient, GradientTask, LearnerState, Step, override_table
+from gradmesh.pytorch.write_history import WriteHistory
 from gradmesh.training.config import TrainingConfig
 from gradmesh.training.pytorch.replica import Replica
 from gradmesh.training.pytorch.schedule import (
@@ -33,6 +35,7 @@ from gradmesh.training.pytorch.schedule import (
     Settings,
     apply_difference,
     compute_difference,
+    select_loop_state,
 )
 
 # The first body lacks the code after `step`, so a new process needs two to catch up.
@@ -54,7 +57,6 @@ class BodyResult(NamedTuple):
 
     Attributes:
         reads_round: Whether it has read `round`.
-        reads_round_after_step: Whether it has done so after `step`.
         loops_until_finished: Whether it has read `is_finished`, and so has spare iterations.
     """
 
@@ -62,7 +64,6 @@ class BodyResult(NamedTuple):
     next_step_index: int
     is_loader_empty: bool = False
     reads_round: bool = True
-    reads_round_after_step: bool = False
     loops_until_finished: bool = True
     zero_label_loss: Callable[[], Tensor] | None = None
 
@@ -119,6 +120,7 @@ class LoopLearner:
         self._seen_settings = self._caught_up_settings = replica.program.current
         # A loop that records an edit in its own variable does not make it again.
         self._future_edits: dict[int, Settings] = {}
+        self._writes = WriteHistory(replica)
 
     def compute_gradient(self, task: GradientTask) -> LoopCall[Gradient]:
         # The core ignores an error of a task with zero labels, and expects the next to repeat it.
@@ -143,14 +145,19 @@ class LoopLearner:
         if task.has_zero_labels and result.zero_label_loss:
             return self._replica.compute_extra_gradient(result.zero_label_loss, self._weight)
         self._update_rate_factor(task)
-        return self._replica.create_gradient(
+        gradient = self._replica.create_gradient(
             edits,
             result.loss,
             result.next_step_index,
             self._weight,
             is_first=self._is_first_round,
-            may_edit_after_step=result.reads_round_after_step and result.loops_until_finished,
+            may_edit_after_step=result.reads_round and result.loops_until_finished,
+            write_kind=self._writes.get_kind(task.position),
+            reports_buffers=True,
         )
+        # Only a loop that reads `round` can have a flag that follows it.
+        prevents_restore = result.reads_round and self._writes.prevents_restore(task.position)
+        return replace(gradient, has_expired_rows=prevents_restore)
 
     def apply_step(self, step: Step) -> LoopCall[None]:
         if self._replica.needs_body(step):
@@ -213,8 +220,10 @@ class LoopLearner:
         if next(reversed(edits), -1) >= position:
             self._future_edits |= {key: item for key, item in edits.items() if key >= position}
 
-    def _has_skipped_edit(self) -> bool:
+    def _has_skipped_edit(self, position: int) -> bool:
         """A loop that edits an item in every round needs no probe for that."""
+        if any(self._position < item < position for item in self._replica.write_kinds):
+            return True
         skipped = takewhile(
             lambda item: item[0] > self._position, reversed(self._schedule.edits.items())
         )
@@ -243,20 +252,18 @@ class LoopLearner:
                 probes = self._offset_counters(body, count)
                 # A first write stays, and replaces that of the round's own body.
                 yield from self._discard_effects(probes) if has_writes else probes
-        if has_history and (is_shift or self._has_skipped_edit()):
+        if has_history and (is_shift or self._has_skipped_edit(position)):
             yield from self._discard_effects(self._run_probes(body))
-        settings = schedule.get_settings(position)
+        settings, has_written = schedule.get_settings(position), self._replica.has_written
         if is_restart and not has_history:
             outcome = yield from self._run_first_body(body, settings)
         else:
             outcome = yield from self._run_body(body, settings)
+        self._writes.record_round(position, outcome.edits, has_written=has_written)
         if outcome.edits and not (self._has_loop_state or self._is_first_round):
             yield from self._check_new_edit(body, settings, outcome)
-        known_edits = self._future_edits.get(position, {})
-        if omitted := {key: known_edits[key] for key in known_edits.keys() - outcome.edits.keys()}:
-            outcome = yield from self._run_body(body, apply_difference(settings, omitted))
-            if outcome.edits.keys() & omitted and self._knows_all_edits():
-                raise _create_counter_error(_DIFFERENT_RUNS.format(position), omitted)
+        outcome = yield from self._repeat_omitted_effects(body, settings, outcome)
+        self._future_edits.pop(position, None)
         if edits := compute_difference(settings, self._seen_settings):
             self._future_edits[position] = edits
         self._outcome, self._step_index = outcome._replace(edits=edits), body.step_index
@@ -266,6 +273,23 @@ class LoopLearner:
         start = self._positions.start if self._positions else position
         self._positions = range(start, max(self._positions.stop, position + 1))
         self._position = position
+
+    def _repeat_omitted_effects(
+        self, body: Body, settings: Settings, outcome: _Outcome
+    ) -> LoopCall[_Outcome]:
+        """Run the round again with the edits and writes that a flag of the loop has suppressed."""
+        position, known_edits = body.position, self._future_edits.get(body.position, {})
+        omitted = {key: known_edits[key] for key in known_edits.keys() - outcome.edits.keys()}
+        if select_loop_state(known_edits) != select_loop_state(outcome.edits):
+            # The declared variables have other values than in the discarded run of this round.
+            omitted = {}
+        has_flags = outcome.result.reads_round and not outcome.result.is_loader_empty
+        values = self._writes.find_omitted_values(position) if has_flags else {}
+        if omitted or values:
+            outcome = yield from self._run_body(body, apply_difference(settings, omitted), values)
+            if outcome.edits.keys() & omitted and self._knows_all_edits():
+                raise _create_counter_error(_DIFFERENT_RUNS.format(position), omitted)
+        return outcome
 
     def _has_witnesses(self) -> bool:
         """Whether other workers run this loop with other offsets of their counters."""
@@ -281,8 +305,10 @@ class LoopLearner:
         for _ in range(count):
             yield from self._run_body(body._replace(position=self._position), self._seen_settings)
 
-    def _run_body(self, body: Body, settings: Settings) -> LoopCall[_Outcome]:
-        self._replica.start_body(settings)
+    def _run_body(
+        self, body: Body, settings: Settings, values: dict[str, Tensor] | None = None
+    ) -> LoopCall[_Outcome]:
+        self._replica.start_body(settings, body.position, values)
         result = yield body
         has_written = self._replica.finish_body()
         self._seen_settings = self._replica.program.current
@@ -301,10 +327,13 @@ class LoopLearner:
         second one would make a loop with a fixed number of iterations end before the job.
         """
         snapshot = self._replica.save_state()
-        first = yield from self._run_body(body, settings)
-        may_edit_after_step = self._replica.may_edit_after_step or body.position == 1
-        if not first.has_written and (first.edits or not may_edit_after_step):
-            return first
+        if self._replica.may_edit_after_step:
+            # A flag of the loop may be due in this round, and a discarded body must not use it up.
+            yield from self._run_body(body._replace(position=body.position - 1), settings)
+        else:
+            first = yield from self._run_body(body, settings)
+            if not first.has_written and (first.edits or body.position > 1):
+                return first
         self._replica.load_state(snapshot)
         return (yield from self._run_body(body, settings))
 

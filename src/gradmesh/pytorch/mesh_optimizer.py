@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import Any, Self
 
-from torch import Tensor, nn
+from torch import Tensor, enable_grad, nn
 from torch.amp.grad_scaler import GradScaler, OptState
 from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler
@@ -84,7 +84,7 @@ class MeshOptimizer:
         self._iterator_count = 0
         self._iterator_thread: threading.Thread | None = None
         self._is_finished = self._is_running = False
-        self._reads_round = self._reads_round_after_step = self._loops_until_finished = False
+        self._reads_round = self._loops_until_finished = False
         # Whether the loop has read `round` or `is_finished` since its last `step`.
         self._has_read_progress = False
         self.applied_weights: dict[int, float] = {}
@@ -135,7 +135,6 @@ class MeshOptimizer:
     def round(self) -> int:
         """The steps of the schedule. It can skip, and it goes back when rounds are repeated."""
         self._reads_round = self._has_read_progress = True
-        self._reads_round_after_step |= self._iterator_thread is None
         if self._is_running or self._is_finished:
             return self._round
         # A step hook sees the round of its step.
@@ -171,17 +170,20 @@ class MeshOptimizer:
 
     def step(
         self,
-        loss: Tensor | float | None = None,
+        loss: Tensor | float | Callable[[], Tensor] | None = None,
         *,
         zero_label_loss: Callable[[], Tensor] | None = None,
+        closure: Callable[[], Tensor] | None = None,
         grad_scaler: GradScaler | None = None,
-    ) -> None:
-        """Consume the gradients.
+    ) -> Tensor | float | None:
+        """Consume the gradients, and return the loss.
 
         The last one of a round waits for the workers' mean gradient, and steps the optimizers.
 
         Args:
             loss: For `gradmesh status` and for the defence.
+            closure: Computes the gradients and returns the loss. It runs once, and may also be the
+                first argument, as in PyTorch.
             zero_label_loss: Computes the loss of the same batch with the label 0 in every row. The
                 defence calls it in a few rounds. A job with shard statistics needs it and `loss`.
 
@@ -189,6 +191,9 @@ class MeshOptimizer:
             GradmeshError: The worker failed, or was stopped or removed. In the last two cases, it
                 is also a `SystemExit` with the code 0.
         """
+        if callable(loss := closure or loss):
+            with enable_grad():
+                loss = loss()
         if self._has_statistics and (loss is None or zero_label_loss is None):
             raise InputError(
                 "the job has shard statistics, so step needs the arguments loss and "
@@ -203,6 +208,7 @@ class MeshOptimizer:
         self._has_read_progress = False
         if not (may_continue or self._planned_step_count):
             self._check_step_count()
+        return loss
 
     def iterate_batches(self, loader: DataLoader[Any]) -> Iterator[Any]:
         """Repeat `loader` until the job is over, always from the position of `step_index`.
@@ -286,7 +292,7 @@ class MeshOptimizer:
             self._replica.assign_placeholders()
             return
         mean_loss = float(sum(self._losses)) / max(len(self._losses), 1)
-        flags = self._reads_round, self._reads_round_after_step, self._loops_until_finished
+        flags = self._reads_round, self._loops_until_finished
         self._start_body(
             BodyResult(mean_loss, self.step_index, is_loader_empty, *flags, zero_label_loss)
         )

@@ -5,9 +5,12 @@ magnitude. It is therefore exactly zero for a constant buffer, and a variance of
 precision from the values that share its exponent. That part is limited, because it counts in the
 clip's norm. The rest, and the change of an integer buffer, is the workers' median.
 journal/pytorch-on-trees.md compares the alternatives.
+
+A mean has a late worker's change in the wrong round, or twice. So a loop's workers report the
+digest of a buffer that begins to change, and keep their own value if most have the same digest.
 """
 
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from typing import Any
 
 import numpy as np
@@ -17,6 +20,7 @@ from torch import Tensor
 from gradmesh.arrays import FloatVector
 from gradmesh.errors import InputError
 from gradmesh.optimizers.vector_layout import select_dense_layout
+from gradmesh.protocol import compute_digest
 from gradmesh.training.pytorch.flat_module import FlatModule, find_embeddings
 from gradmesh.training.pytorch.serialization import MAX_NUMBER_COUNT
 
@@ -27,6 +31,7 @@ _MAX_ENCODED_CHANGE = 32.0
 # The default `eps` of BatchNorm, which hides smaller variances.
 _MIN_VARIANCE = 1e-5
 _MAX_REMAINDER_COUNT = MAX_NUMBER_COUNT // 2
+_DIGEST_BYTES = 16
 
 
 class SharedBuffers:
@@ -43,13 +48,34 @@ class SharedBuffers:
         self._median_names = set(names[: np.searchsorted(sizes, _MAX_REMAINDER_COUNT, "right")])
         # As for a parameter, every worker must make the same writes to these.
         self._written_names = self._initial.keys() - self._median_names
+        # The last step has moved these by the mean or the median.
+        self._averaged_names = set(self._values)
+        # The latest change of these was equal on most workers.
+        self._assigned_names: set[str] = set()
 
     def list_bounded_tables(self) -> list[Tensor]:
         return [table.weight for table in self._bounded_tables]
 
-    def list_written_buffers(self) -> list[Tensor]:
-        buffers = self._flat_module.get_buffers().items() if self._written_names else ()
-        return [buffer for name, buffer in buffers if name in self._written_names]
+    def compute_signatures(self) -> dict[str, object]:
+        buffers = self._flat_module.get_buffers() if self._written_names else {}
+        return {
+            name: (buffers[name].data_ptr(), buffers[name]._version) for name in self._written_names
+        }
+
+    def copy_new_values(self) -> dict[str, Tensor]:
+        """Return the buffers that the body has changed, unless the last step has averaged them."""
+        names = self._values.keys() - self._averaged_names - self._written_names
+        buffers = self._flat_module.get_buffers() if names else {}
+        return {
+            name: buffers[name].detach().clone()
+            for name in sorted(names)
+            if buffers[name].numpy(force=True).tobytes() != self._values[name].tobytes()
+        }
+
+    def restore_values(self, names: Collection[str]) -> None:
+        buffers = self._flat_module.get_buffers()
+        for name in names:
+            buffers[name].data.copy_(torch.from_numpy(self._values[name]))
 
     def record_values(self) -> None:
         buffers = self._flat_module.get_buffers()
@@ -57,9 +83,7 @@ class SharedBuffers:
         self._table_values = [table.detach().clone() for table in self.list_bounded_tables()]
 
     def restore_buffers(self) -> None:
-        for name, buffer in self._flat_module.get_buffers().items():
-            if name not in self._written_names:
-                buffer.data.copy_(torch.from_numpy(self._values[name]))
+        self.restore_values(self._values.keys() - self._written_names)
 
     def restore_tables(self) -> None:
         for table, values in zip(self.list_bounded_tables(), self._table_values, strict=True):
@@ -87,21 +111,40 @@ class SharedBuffers:
         return gradients, {name: values.ravel().tolist() for name, values in remainders.items()}
 
     @np.errstate(invalid="ignore")
-    def apply_changes(self, gradient: FloatVector, remainders: Mapping[str, list[float]]) -> None:
-        """Apply the mean and the median of `encode_changes`, and clear the buffers' gradient."""
+    def apply_changes(
+        self,
+        gradient: FloatVector,
+        remainders: Mapping[str, list[float]],
+        digests: Mapping[str, list[int]],
+        new_values: Mapping[str, Tensor],
+    ) -> bool:
+        """Apply the mean and the median of `encode_changes`, and clear the buffers' gradient.
+
+        Return False if `new_values` lacks a value on which most workers agree, as `digests` show.
+        """
         means = self.dense_layout.split_vector(gradient) if self._values else {}
-        results = {}
+        agreed_names = list_agreed_names(digests)
+        self._assigned_names = (self._assigned_names - digests.keys()) | agreed_names
+        results, self._averaged_names = {}, set()
         for name, values in self._values.items():
             step: Any = np.reshape(remainders[name], values.shape) if name in remainders else 0
             if name in means:
                 limit = _compute_limit(values)
                 step += np.clip(means[name] * self._compute_scale(name), -limit, limit)
                 means[name][...] = 0
-            # A repeated change can overshoot, and a negative variance makes every score NaN.
-            step = np.minimum(step, values) if name.endswith("running_var") else step
-            results[name] = np.asarray(values - step).astype(values.dtype)
+            if name in new_values and digests.get(name) == encode_digest(new_values[name]):
+                results[name] = new_values[name].numpy(force=True).copy()
+                agreed_names.discard(name)
+            elif name in self._assigned_names and name not in digests:
+                results[name] = values
+            else:
+                # A repeated change can overshoot, and a negative variance makes every score NaN.
+                step = np.minimum(step, values) if name.endswith("running_var") else step
+                results[name] = np.asarray(values - step).astype(values.dtype)
+                self._averaged_names.update([name] * bool(np.any(step)))
         self._values = results
         self.restore_buffers()
+        return not agreed_names
 
     def renormalize_rows(self, gradients: Mapping[Tensor, Tensor]) -> None:
         """Apply `max_norm` to the rows that any worker has looked up."""
@@ -120,12 +163,18 @@ class SharedBuffers:
             for name, initial in self._initial.items()
             if not np.array_equal(buffers[name].numpy(force=True), initial)
         }
-        return {"integer_buffers": changed}
+        return {
+            "integer_buffers": changed,
+            "averaged_buffers": sorted(self._averaged_names),
+            "assigned_buffers": sorted(self._assigned_names),
+        }
 
     def load_content(self, content: dict[str, Any]) -> None:
         buffers, changed = self._flat_module.get_buffers(), content["integer_buffers"]
         for name, initial in self._initial.items():
             buffers[name].data.copy_(changed.get(name, torch.from_numpy(initial)))
+        self._averaged_names = set(content.get("averaged_buffers", self._values))
+        self._assigned_names = set(content.get("assigned_buffers", ()))
         self.record_values()
 
     def _compute_scale(self, name: str) -> FloatVector:
@@ -138,6 +187,23 @@ class SharedBuffers:
         elif variances is not None and variances.shape == values.shape:
             floor = np.fmin(np.sqrt(np.abs(variances) + _MIN_VARIANCE), 1)
         return np.where(np.isfinite(values), floor + np.abs(values), 1)
+
+
+def encode_digest(value: Tensor) -> list[int]:
+    """Append a checksum, which the median of each byte keeps only if most digests are equal."""
+    return _append_checksum(compute_digest(value.numpy(force=True).tobytes()))
+
+
+def list_agreed_names(digests: Mapping[str, list[int]]) -> set[str]:
+    return {
+        name
+        for name, digest in digests.items()
+        if digest == _append_checksum(bytes(byte % 256 for byte in digest))
+    }
+
+
+def _append_checksum(digest: bytes) -> list[int]:
+    return list(digest[:_DIGEST_BYTES] + compute_digest(digest[:_DIGEST_BYTES])[:_DIGEST_BYTES])
 
 
 def _compute_change(name: str, before: FloatVector, after: FloatVector) -> FloatVector:

@@ -70,7 +70,7 @@ class BuiltInReplica(Replica):
         if self._buffers.list_bounded_tables():
             gradients = self.gradient_sum.split_step(step, indexes).items()
             self._buffers.renormalize_rows({flat_module.parameters[i]: g for i, g in gradients})
-        if self._has_written or self._buffers.list_bounded_tables():
+        if self.has_written or self._buffers.list_bounded_tables():
             flat_module.store_vector(self.optimizer.get_parameters())
         self.optimizer.apply_step(step)
         flat_module.bind_vector(self.optimizer.get_parameters())
@@ -108,7 +108,7 @@ class ModuleLearner:
 
     def compute_gradient(self, task: GradientTask) -> Gradient:
         replica = self._replica
-        replica.start_body(settings := replica.schedule.get_settings(task.position))
+        replica.start_body(settings := replica.schedule.get_settings(task.position), task.position)
         with self._freeze_dense_parameters() if task.is_lookahead else nullcontext():
             loss = self._run_passes(self._time_limit.read_batches(task), task)
         end_index = self._time_limit.finish_task()

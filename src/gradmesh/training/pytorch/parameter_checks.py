@@ -85,14 +85,26 @@ class ParameterChecks:
         self.tolerances += _STEP_TOLERANCE * self._compute_norms(after - before)
         self.tolerances += _ROUNDING_ERROR * self._compute_norms(after)
 
+    def split_samples(self, samples: Samples) -> dict[str, bytes]:
+        parts = np.split(samples, self._offsets[1:])
+        return {name: part.tobytes() for name, part in zip(self._names, parts, strict=False)}
+
     @torch.no_grad()
-    def compute_signature(self, used: UsedRows, ignored: Collection[Tensor]) -> list[object]:
-        """A write through `data` changes no version, so this covers the last step's values too."""
-        tensors = [item for item in self._parameters.values() if item not in ignored]
-        indexes = (i for i, item in self._parameters.items() if item.numel() > _SAMPLE_COUNT)
-        large = self._select_values({index: used[index] for index in indexes if index in used})
-        checksums = [item.view(torch.int32).sum(dtype=torch.int32) for item in large]
-        return [[item._version for item in tensors], checksums and torch.stack(checksums).tolist()]
+    def compute_signatures(self, used: UsedRows, ignored: Collection[Tensor]) -> dict[str, object]:
+        """A write through `data` changes no version, so these cover the last step's values too."""
+        large = {
+            index: used[index]
+            for index, item in self._parameters.items()
+            if item.numel() > _SAMPLE_COUNT and index in used
+        }
+        sums = [
+            item.view(torch.int32).sum(dtype=torch.int32) for item in self._select_values(large)
+        ]
+        checksums = dict(zip(large, torch.stack(sums).tolist() if sums else (), strict=True))
+        return {
+            name: (item not in ignored and item._version, checksums.get(index))
+            for name, (index, item) in zip(self._names, self._parameters.items(), strict=True)
+        }
 
     @torch.no_grad()
     def check_finite_values(self, used: UsedRows, position: int) -> None:

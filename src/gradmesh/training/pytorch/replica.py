@@ -7,10 +7,10 @@ body changes either travels in a `Report`, or is a write that every worker makes
 `encode_content` for these keys, with values as `serialization` packs them:
 
     format_version, step_count, stepped_indexes, tolerances, has_written, has_ever_written,
-    may_edit_after_step, tensors (names and shapes, for `gradmesh export`)       (`Replica`)
+    may_edit_after_step, write_kinds, tensors (for `gradmesh export`)            (`Replica`)
     position, scheduler_types, initial_settings, settings, edits, last_edit      (`Schedule`)
     optimizer_types, states, extras, attributes, medians                         (`OptimizerState`)
-    integer_buffers                                                              (`SharedBuffers`)
+    integer_buffers, averaged_buffers, assigned_buffers                          (`SharedBuffers`)
 
 If the job uses gradmesh's own optimizer, the state of that follows, and may also stand alone.
 
@@ -19,7 +19,7 @@ stepped up to `position`, and `settings` has only what the optimizers have chang
 """
 
 import math
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from dataclasses import replace
 from typing import Any
@@ -28,13 +28,17 @@ import torch
 from msgspec import Struct
 from msgspec.structs import astuple
 from torch import Tensor
-from torch.optim import Optimizer
+from torch.optim import LBFGS, Optimizer
 from torch.optim.lr_scheduler import LRScheduler
 
 from gradmesh.arrays import FloatVector
 from gradmesh.errors import InputError
 from gradmesh.protocol import Gradient, LearnerState, Step
-from gradmesh.training.pytorch.buffer_averaging import SharedBuffers
+from gradmesh.training.pytorch.buffer_averaging import (
+    SharedBuffers,
+    encode_digest,
+    list_agreed_names,
+)
 from gradmesh.training.pytorch.flat_module import FlatModule, collect_parameters
 from gradmesh.training.pytorch.gradients import (
     GradientSum,
@@ -43,7 +47,7 @@ from gradmesh.training.pytorch.gradients import (
     convert_gradient,
 )
 from gradmesh.training.pytorch.optimizer_state import OptimizerState
-from gradmesh.training.pytorch.parameter_checks import ParameterChecks
+from gradmesh.training.pytorch.parameter_checks import ParameterChecks, Samples
 from gradmesh.training.pytorch.schedule import (
     ProgramSettings,
     Schedule,
@@ -59,12 +63,16 @@ from gradmesh.training.pytorch.serialization import (
 from gradmesh.training.pytorch.sparse_support import SparseSupport
 
 FORMAT_VERSION = 2
+MAX_WRITE_COUNT = 1024
+OPTIMIZER_STATE_NAME = "optimizer.state"
+# The kinds of an occasional write: whether an earlier round has written the same tensors.
+LATER_WRITE, FIRST_WRITE = 1, 2
 _DEFAULT_CONTENT: dict[str, Any] = {
     "format_version": FORMAT_VERSION,
     **dict.fromkeys(["step_count", "position", "tolerances"], 0),
     **dict.fromkeys(["has_written", "has_ever_written", "may_edit_after_step"], False),
     **dict.fromkeys(["scheduler_types", "optimizer_types", "initial_settings", "last_edit"]),
-    **{name: [] for name in ("stepped_indexes", "edits", "states", "extras")},
+    **{name: [] for name in ("stepped_indexes", "edits", "states", "extras", "write_kinds")},
     **{name: {} for name in ("settings", "attributes", "medians", "integer_buffers")},
 }
 
@@ -77,10 +85,12 @@ class Report(Struct, frozen=True):
         rates: The learning rate of each group, after `edits`.
         has_written: 1 if it changed a parameter or the optimizer's state.
         is_first: 1 if it is the first body of its process, which includes the program's setup.
-        may_edit_after_step: 1 if the code after `step` may depend on the round.
+        may_edit_after_step: 1 if the loop may depend on the round, and has spare iterations.
         numbers: The result of `OptimizerState.report_numbers`.
         remainders: Those of `SharedBuffers.encode_changes`.
         frozen_indexes: The result of `GradientSum.list_frozen_indexes`.
+        write_kind: That of its occasional write, or 0.
+        buffer_digests: Those of the result of `SharedBuffers.copy_new_values`.
     """
 
     step_count: str
@@ -93,6 +103,8 @@ class Report(Struct, frozen=True):
     numbers: dict[str, tuple[float, int]] = {}
     remainders: dict[str, list[float]] = {}
     frozen_indexes: list[int] = []
+    write_kind: int = 0
+    buffer_digests: dict[str, list[int]] = {}
 
 
 class Replica:
@@ -100,7 +112,10 @@ class Replica:
 
     Attributes:
         is_exact: False from a step that lacked a necessary body until the next load.
-        has_ever_written: Whether the report of any step had `has_written`.
+        has_ever_written: Whether the report of any step had `has_written` or `buffer_digests`.
+        has_written: Whether a body has changed a parameter or the optimizer since the last step.
+        write_kinds: Those of the latest occasional writes that the model has, by round.
+        written_samples: The earlier `read_sample` of each name that the last body has written.
         may_edit_after_step: That of the last step's report.
         rate_factor: Multiplies every learning rate during the optimizers' step.
     """
@@ -116,6 +131,11 @@ class Replica:
         loop_state: dict[str, Any] | None = None,
     ) -> None:
         flat_module.check_optimizers(optimizers)
+        if any(isinstance(optimizer, LBFGS) for optimizer in optimizers):
+            raise InputError(
+                "LBFGS evaluates its closure several times in a step, but a round has one mean "
+                "gradient; use an optimizer that needs no closure"
+            )
         self.flat_module, self.optimizers = flat_module, optimizers
         self.gradient_sum = GradientSum(flat_module)
         loop_state = {} if loop_state is None else loop_state
@@ -129,16 +149,39 @@ class Replica:
         self._max_gradient_norm = max_gradient_norm
         self.step_count, self.rate_factor = 0, 1.0
         self.is_exact = True
-        self.has_ever_written = self.may_edit_after_step = self._has_written = False
+        self.has_ever_written = self.may_edit_after_step = self.has_written = False
         self._hook_count, self._has_jumped = 0, False
         self._own_report: Report | None = None
+        self.write_kinds: dict[int, int] = {}
+        self._new_buffers: dict[str, Tensor] = {}
+        self.written_samples: dict[str, bytes] = {}
         self._record_state({})
 
-    def start_body(self, settings: Settings) -> None:
-        # A second body must not repeat the writes of the first.
-        self._snapshot = self.save_state() if self._has_written else None
+    def start_body(
+        self, settings: Settings, position: int, values: Mapping[str, Tensor] | None = None
+    ) -> None:
+        """The body begins with `values` in the tensors of those names."""
+        values, buffers = values or {}, self.flat_module.get_buffers() if values else {}
+        for name in values.keys() - buffers.keys():
+            self.flat_module.module.get_parameter(name).data.copy_(values[name])
+            self.has_written = True
+        # A second body must repeat no write, and an extension of the job no one-time write.
+        self._is_extension = self.write_kinds.get(position) == FIRST_WRITE
+        self._snapshot = self.save_state() if self.has_written or self._is_extension else None
+        if values:
+            self._record_state(self._used)
+        for name in values.keys() & buffers.keys():
+            buffers[name].copy_(values[name])
         self.program.write_values(settings)
         self.gradient_sum.clear_sum()
+
+    def read_sample(self, name: str) -> bytes:
+        """Return some values of a parameter. The result is empty for any other name."""
+        return self._checks.split_samples(self._samples).get(name, b"")
+
+    def get_written_tensors(self) -> dict[str, Tensor]:
+        """Return the module's tensors, with the new values of buffers that the body has changed."""
+        return self.flat_module.module.state_dict(keep_vars=True) | self._new_buffers
 
     def assign_placeholders(self) -> None:
         self.gradient_sum.assign_placeholders(self._used)
@@ -147,18 +190,24 @@ class Replica:
         """Return whether it wrote. `program.current` then has its settings."""
         self.flat_module.check_parameter_objects()
         self.flat_module.check_optimizers(self.optimizers)
+        new_buffers = self._buffers.copy_new_values()
+        if self._is_extension:
+            self._buffers.restore_values(new_buffers)
+            new_buffers = {}
         self._buffer_changes = self._buffers.encode_changes()
         self._buffers.restore_buffers()
         self._buffers.restore_tables()
-        settings, previous_signature = self.program.read_values(), self._signature
+        settings, samples, signatures = self.program.read_values(), self._samples, self._signatures
         self._record_state(self._used)
-        has_written = self._signature != previous_signature
+        self.written_samples = self._find_writes(samples, signatures)
+        has_written = bool(self.written_samples)
+        self.written_samples |= dict.fromkeys(new_buffers, b"")
         if self._snapshot:
             self.load_state(self._snapshot)
             self.program.write_values(settings)
         self._snapshot, self._hook_count = None, self._optimizer_state.count_hooks()
-        self._has_written |= has_written
-        self._has_run_body = self.gradient_sum.minibatch_count > 0
+        self.has_written |= has_written and not self._is_extension
+        self._has_run_body, self._new_buffers = self.gradient_sum.minibatch_count > 0, new_buffers
         return has_written
 
     def create_gradient(
@@ -170,8 +219,13 @@ class Replica:
         *,
         is_first: bool = False,
         may_edit_after_step: bool = False,
+        write_kind: int = 0,
+        reports_buffers: bool = False,
     ) -> Gradient:
-        """Return the result of the last body, whose settings must include `edits`."""
+        """Return the result of the last body, whose settings must include `edits`.
+
+        `reports_buffers` makes an equal change of a buffer exact, but its replay then needs a body.
+        """
         if not self._has_run_body:
             return Gradient(None, 0.0, next_step_index, weight)
         values, tables, usage = self.gradient_sum.compute_mean()
@@ -183,13 +237,15 @@ class Replica:
             str(self.step_count),
             edits,
             self.list_rates(),
-            int(self._has_written),
+            int(self.has_written),
             int(is_first),
             int(may_edit_after_step or self.may_edit_after_step),
             self._hook_count,
             self._optimizer_state.report_numbers(),
             remainders,
             self.gradient_sum.list_frozen_indexes(),
+            write_kind,
+            {name: encode_digest(v) for name, v in self._new_buffers.items() if reports_buffers},
         )
         projections = self._checks.project_samples(self._samples)
         hyperparameters = extract_numbers(astuple(report), projections)
@@ -228,7 +284,11 @@ class Replica:
             return False
         report, _ = self._decode_report(step)
         lacks_objects = report.hook_count > self._hook_count or self.schedule.lacks_functions
-        return lacks_objects or report.has_written > self._has_written
+        # In an extension, the loop's flag must follow although the write is discarded.
+        is_extension = self.write_kinds.get(step.position) == FIRST_WRITE
+        lacks_writes = report.has_written > self.has_written
+        lacks_buffers = bool(list_agreed_names(report.buffer_digests))
+        return lacks_objects or is_extension or lacks_writes or lacks_buffers
 
     def apply_step(self, step: Step, counter_offset: int = 0) -> bool:
         """Return whether the step has the report of its round.
@@ -238,16 +298,19 @@ class Replica:
         `counter_offset`, so that a hook's counter takes effect in different rounds on the workers.
         """
         self.is_exact &= not self.needs_body(step)
+        new_buffers = self._new_buffers
         if not (self._has_jumped and self._optimizer_state.count_hooks()):
-            return self._run_step(step)
+            return self._run_step(step, new_buffers)
         snapshot, results = self.save_state(), []
         # A repeat of the same gradient would leave an average unchanged.
         for factor in (1, *[-2] * (1 + counter_offset)):
             tables = [rows._replace(values=factor * rows.values) for rows in step.tables]
-            self._run_step(replace(step, gradient=factor * step.gradient, tables=tables))
+            self._run_step(
+                replace(step, gradient=factor * step.gradient, tables=tables), new_buffers
+            )
             results.append((self._samples, self.program.current))
             self.load_state(snapshot)
-        has_report, (samples, settings) = self._run_step(step), results[0]
+        has_report, (samples, settings) = self._run_step(step, new_buffers), results[0]
         changed_names = self._checks.list_changed_names(samples, self._samples)
         for name in (*changed_names, *compute_difference(settings, self.program.current)):
             raise InputError(
@@ -257,7 +320,7 @@ class Replica:
             )
         return has_report
 
-    def _run_step(self, step: Step) -> bool:
+    def _run_step(self, step: Step, new_buffers: Mapping[str, Tensor]) -> bool:
         self._has_jumped = False
         report, projections = self._decode_report(step)
         if projections and self.is_exact:
@@ -271,7 +334,9 @@ class Replica:
         self.schedule.start_step(step.position, report.edits, is_first_iteration=is_first)
         self._assign_rates(report, step.position)
         self._optimizer_state.assign_numbers(report.numbers)
-        self._buffers.apply_changes(step.gradient, report.remainders)
+        self.is_exact &= self._buffers.apply_changes(
+            step.gradient, report.remainders, report.buffer_digests, new_buffers
+        )
         # A single worker can set any bit of the usage.
         indexes = [
             index
@@ -284,9 +349,12 @@ class Replica:
         self._checks.check_finite_values(used, step.position)
         self._buffers.record_values()
         self.step_count += 1
-        self.has_ever_written |= bool(report.has_written)
+        self.has_ever_written |= bool(report.has_written or report.buffer_digests)
+        if report.write_kind:
+            self.write_kinds.setdefault(step.position, report.write_kind)
+            self.write_kinds = dict(list(self.write_kinds.items())[-MAX_WRITE_COUNT:])
         self.may_edit_after_step = bool(report.may_edit_after_step)
-        self._has_written, previous_samples = False, self._samples
+        self.has_written, previous_samples = False, self._samples
         self._record_state(used)
         self._checks.add_tolerance(previous_samples, self._samples)
         return bool(report.rates)
@@ -321,9 +389,10 @@ class Replica:
             "tensors": [(spec.name, spec.shape) for spec in self.flat_module.layout.tensors],
             "stepped_indexes": list(self._used),
             "tolerances": self._checks.tolerances.tolist(),
-            "has_written": self._has_written,
+            "has_written": self.has_written,
             "has_ever_written": self.has_ever_written,
             "may_edit_after_step": self.may_edit_after_step,
+            "write_kinds": list(self.write_kinds.items()),
         }
         for part in (self.schedule, self._optimizer_state, self._buffers):
             content |= part.export_content()
@@ -333,21 +402,32 @@ class Replica:
         for part in (self.schedule, self._optimizer_state, self._buffers):
             part.load_content(content)
         self.step_count, self._checks.tolerances[:] = content["step_count"], content["tolerances"]
-        self._has_written = content["has_written"]
+        self.has_written = content["has_written"]
         self.has_ever_written = content["has_ever_written"]
         self.may_edit_after_step = content["may_edit_after_step"]
+        self.write_kinds = dict(content["write_kinds"])
 
     def _record_state(self, used: UsedRows) -> None:
         """Make the current values those against which the next body's writes are detected."""
         self._used, self._samples = used, self._checks.read_samples()
-        self._signature = (
-            self._samples.tobytes(),
-            self._checks.compute_signature(used, set(self._buffers.list_bounded_tables())),
-            self._optimizer_state.compute_signature(),
-            [(item.data_ptr(), item._version) for item in self._buffers.list_written_buffers()],
-        )
+        self._signatures = {
+            **self._checks.compute_signatures(used, set(self._buffers.list_bounded_tables())),
+            **self._buffers.compute_signatures(),
+            OPTIMIZER_STATE_NAME: self._optimizer_state.compute_signature(),
+        }
         self._has_run_body = False
         self._own_report = None
+        self._new_buffers = {}
+
+    def _find_writes(self, samples: Samples, signatures: dict[str, object]) -> dict[str, bytes]:
+        if signatures == self._signatures and samples.tobytes() == self._samples.tobytes():
+            return {}
+        before, after = map(self._checks.split_samples, (samples, self._samples))
+        return {
+            name: before.get(name, b"")
+            for name, signature in signatures.items()
+            if signature != self._signatures[name] or before.get(name) != after.get(name)
+        }
 
     def _decode_report(self, step: Step) -> tuple[Report, list[float]]:
         if step.hyperparameters:

@@ -53,6 +53,10 @@ def apply_difference(settings: Settings, difference: Settings) -> Settings:
     return {key: value for key, value in (settings | difference).items() if value != _DELETED}
 
 
+def select_loop_state(settings: Settings) -> Settings:
+    return {key: value for key, value in settings.items() if key.startswith("loop_state/")}
+
+
 class ProgramSettings:
     """Reads and writes the objects that hold `Settings`. `current` is the last result of either."""
 

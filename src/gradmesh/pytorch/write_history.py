@@ -1,0 +1,115 @@
+"""The occasional writes of a loop, which a flag of its own can prevent it from repeating."""
+
+from dataclasses import dataclass
+
+from torch import Tensor
+
+from gradmesh.errors import InputError
+from gradmesh.training.pytorch.replica import (
+    FIRST_WRITE,
+    LATER_WRITE,
+    MAX_WRITE_COUNT,
+    OPTIMIZER_STATE_NAME,
+    Replica,
+)
+from gradmesh.training.pytorch.schedule import Settings, select_loop_state
+
+# The newest writes keep a copy of their tensors.
+_MAX_COPY_COUNT = 16
+# A departure in the round of a write plans its restore point before the write.
+_REPORTED_ROUND_COUNT = 2
+
+
+@dataclass(slots=True)
+class _Write:
+    """`samples` has a value from before the write for each name, and `values` the results."""
+
+    samples: dict[str, bytes]
+    values: dict[str, Tensor]
+    loop_state: Settings
+    kind: int
+    is_repeatable: bool
+
+
+class WriteHistory:
+    """A write is occasional unless two consecutive rounds have written its tensor."""
+
+    def __init__(self, replica: Replica) -> None:
+        self._replica = replica
+        self._writes: dict[int, _Write] = {}
+        self._continuous_names: set[str] = set()
+        # The latest round and what it has written.
+        self._position: int | None = None
+        self._names: set[str] = set()
+        self._omitted_names: set[str] = set()
+
+    def get_kind(self, position: int) -> int:
+        return self._writes[position].kind if position in self._writes else 0
+
+    def prevents_restore(self, position: int) -> bool:
+        """Return whether the rounds before `position` have a write that a repeat would refuse."""
+        writes = map(self._writes.get, range(position - _REPORTED_ROUND_COUNT, position))
+        return any(write and not write.is_repeatable for write in writes)
+
+    def record_round(self, position: int, edits: Settings, *, has_written: bool) -> None:
+        """Call it after the first body of each run of a round.
+
+        `has_written` is whether the parameters had the round's writes before that body.
+        """
+        replica, previous, loop_state = self._replica, self._position, select_loop_state(edits)
+        names = set(replica.written_samples)
+        if previous == position - 1:
+            self._continuous_names |= names & self._names
+            if (write := self._writes.get(previous)) and not self._list_names(write):
+                del self._writes[previous]
+        self._names = names | self._names if previous == position else names
+        self._position, self._omitted_names = position, set()
+        if position in replica.write_kinds:
+            return
+        if (write := self._writes.get(position)) and write.loop_state == loop_state:
+            self._omitted_names = set() if has_written else self._list_names(write) - names
+            if has_written or self._omitted_names:
+                return
+        self._writes.pop(position, None)
+        # The first round of a process includes the program's setup.
+        if previous is not None and (names := names - self._continuous_names):
+            self._add_write(position, names, loop_state)
+
+    def find_omitted_values(self, position: int) -> dict[str, Tensor]:
+        """Return the results of the round's earlier write that the model and the body lack.
+
+        Raise InputError if a tensor has changed since, so that its result does not apply.
+        """
+        replica, write = self._replica, self._writes.get(position)
+        if not write or position in replica.write_kinds:
+            return {}
+        # Unlike a parameter, a buffer keeps only what the last body has written.
+        buffer_names = self._list_names(write) & replica.flat_module.get_buffers().keys()
+        names = (self._omitted_names | buffer_names) - replica.written_samples.keys()
+        for name in sorted(names):
+            if name not in write.values or write.samples[name] != replica.read_sample(name):
+                raise InputError(
+                    f"round {position} is repeated, but the loop does not write {name!r} again; "
+                    "run the program again to resume, and keep the flag of that write in loop_state"
+                )
+        return {name: write.values[name] for name in names}
+
+    def _add_write(self, position: int, names: set[str], loop_state: Settings) -> None:
+        tensors = self._replica.get_written_tensors()
+        is_trained = OPTIMIZER_STATE_NAME in names or any(tensors[n].requires_grad for n in names)
+        earlier = (write for key, write in self._writes.items() if key < position)
+        is_first = all(names.isdisjoint(write.samples) for write in earlier)
+        self._writes[position] = _Write(
+            {name: self._replica.written_samples[name] for name in names},
+            {name: tensors[name].detach().clone() for name in names & tensors.keys()},
+            loop_state,
+            FIRST_WRITE if is_first else LATER_WRITE,
+            is_repeatable=bool(loop_state) or not is_trained,
+        )
+        for write in list(self._writes.values())[:-_MAX_COPY_COUNT]:
+            write.values.clear()
+        if len(self._writes) > MAX_WRITE_COUNT:
+            del self._writes[next(iter(self._writes))]
+
+    def _list_names(self, write: _Write) -> set[str]:
+        return write.samples.keys() - self._continuous_names
