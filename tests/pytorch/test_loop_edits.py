@@ -322,3 +322,9 @@ def test_edit_with_too_many_numbers_is_refused():
     loop = Loop("constant", lambda own, _: own.sgd.param_groups[0].update(mean=torch.ones(2**16)))
     with pytest.raises(InputError, match="above the limit of 65,536"):
         loop.worker.run_round(0)
+
+
+def test_an_optimizer_that_needs_a_closure_is_refused():
+    module = nn.Linear(1, 1)
+    with pytest.raises(InputError, match="needs no closure"):
+        SingleLoop(module, torch.optim.LBFGS(module.parameters()), edit_nothing)

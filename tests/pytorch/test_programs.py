@@ -11,6 +11,7 @@ from tests.pytorch.programs import (
     LATE_COUNTER_PROGRAMS,
     PROGRAMS,
     ROUND_COUNT,
+    PlainOptimizer,
     Program,
     increment_count,
     scale_rate,
@@ -87,6 +88,33 @@ def test_undeclared_counter_that_no_longer_reaches_its_edit_is_refused(check_pro
     program = Program(run_before=lambda loop: increment_count(loop) == 27 and scale_rate(loop))
     with pytest.raises(InputError, match="loop_state"):
         check_program(program, {"restart_all": 16})
+
+
+@pytest.mark.parametrize("keyword", [False, True])
+def test_a_step_with_a_closure_gives_pytorchs_result(check_program, keyword):
+    def run_step(loop):
+        def compute_gradients():
+            loop.loss.backward()
+            return loop.loss
+
+        if isinstance(loop.mesh, PlainOptimizer):
+            return compute_gradients(), loop.mesh.step()
+        step = loop.mesh.step
+        loss = step(closure=compute_gradients) if keyword else step(compute_gradients)
+        assert loss is loop.loss
+
+    check_program(Program(run_step=run_step), {})
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the write follows the checkpoint")
+def test_the_final_checkpoint_has_the_write_after_the_last_step(
+    kit_directory, tmp_path, monkeypatch
+):
+    core = ScriptedCore(PROGRAMS["clamp_after_step"], {}, kit_directory, tmp_path)
+    monkeypatch.setattr("gradmesh.pytorch.background_worker.run_learner", core.run_learner)
+    module_values, *_ = core.run_job()
+    stored = torch.from_numpy(core.checkpoints[ROUND_COUNT].parameters)
+    assert torch.isin(stored, module_values).all()
 
 
 @pytest.mark.parametrize("name", DIVERGING_PROGRAMS)

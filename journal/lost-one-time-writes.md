@@ -1,0 +1,32 @@
+# A write behind a flag was lost when its round repeated
+
+An independent test of the PyTorch clients found it. A loop pruned a mask behind `if optimizer.round >= 100 and not is_done`, the form of the manual.
+After a pause of one worker, or a `restore`, the job returned to a round before 100. The flag stayed true, so the model ended unpruned, with exit code 0.
+
+## Cause
+
+The loop's learner applied earlier edits of `param_groups` again, but nothing recorded that a round had a write.
+
+## Fix
+
+`WriteHistory` records each write to a tensor that is not written in consecutive rounds, with a sample from before it and a copy of the result. The job's state lists the rounds whose writes the model has.
+
+- If a repeat omits the write, and the sample is as it was, the copy is assigned. That covers masks and frozen parameters.
+- Otherwise the result would be that of another model, so the loop is refused. A restart clears the flag, and is the remedy.
+- So that no fault causes that refusal, such a write makes the worker report that earlier steps cannot be repeated. A repair then extends the job.
+
+I considered refusing every omitted write, which needs no copies. But then each `restore` across a pruning step would end all programs.
+Preventing restores alone does not cover the operator's `restore`, or an entry that a failover discards.
+
+## The same mistake elsewhere
+
+- An extension rewinds `loop_state` but not the model, so a flag in it made the write twice. The first write to a tensor is now discarded in an extension. I first discarded all occasional writes there, but that would have removed periodic ones.
+- A worker that loaded a later checkpoint skipped the write's round, and then made the write late. It now runs a discarded round first, as for edits.
+- A restart exactly in the write's round discarded the first body as the program's setup, with the write. For a loop that reads `round` and has spare iterations, that body now belongs to the previous round.
+
+## Limits and cost
+
+A pruning mask that depends on the weights gets the result of the discarded rounds, unless its flag is in `loop_state`.
+A process keeps copies of the tensors of its latest 16 writes. A restarted loop that reads `round` runs one more body.
+
+`tests/pytorch/test_occasional_writes.py` has each case.
