@@ -29,4 +29,5 @@ Preventing restores alone does not cover the operator's `restore`, or an entry t
 A pruning mask that depends on the weights gets the result of the discarded rounds, unless its flag is in `loop_state`.
 A process keeps copies of the tensors of its latest 16 writes. A restarted loop that reads `round` runs one more body.
 
-`tests/pytorch/test_occasional_writes.py` has each case.
+`tests/pytorch/test_occasional_writes.py` has each case. `test_skipped_and_accumulated_batches_resume_in_order` counted distinct batches to accumulate three,
+which the discarded body's repeated batches defeat. It now counts all batches, with the same assertions.

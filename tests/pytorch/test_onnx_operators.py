@@ -8,6 +8,7 @@ import pytest
 import torch
 from torch import nn
 
+from gradmesh.training.factory import create_example_batch
 from tests.training.problems import create_encoding
 
 pytest.importorskip("onnxscript")
@@ -45,6 +46,28 @@ def test_graph_has_the_scores_of_the_module_and_no_loop(mode, padding_index):
     np.testing.assert_allclose(
         scores, logits[:, 0].detach().double().sigmoid(), rtol=3e-5, atol=1e-15
     )
+
+
+def test_a_module_with_a_table_for_each_column_is_checked_and_exported():
+    class Tables(nn.Module):
+        def __init__(self):
+            super().__init__()
+            counts = [feature.bucket_count for feature in encoding.categorical_features]
+            self.tables = nn.ModuleList(nn.Embedding(count, 1) for count in counts)
+
+        def forward(self, numeric, categorical):
+            offsets = encoding.list_bucket_offsets()
+            return sum(t(categorical[:, i] - offsets[i]) for i, t in enumerate(self.tables))
+
+    encoding = create_encoding()
+    assert encoding.categorical_count > 1
+    batch, module = create_example_batch(encoding), Tables().eval()
+    logits = module(None, torch.tensor(batch.categorical).long())
+
+    session = onnxruntime.InferenceSession(trace_module(module, encoding).SerializeToString())
+
+    (scores,) = session.run(None, {"numeric": batch.numeric, "categorical": batch.categorical})
+    np.testing.assert_allclose(scores, logits[:, 0].detach().sigmoid(), rtol=3e-5)
 
 
 def test_export_prints_nothing(pytestconfig):

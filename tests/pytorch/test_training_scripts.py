@@ -226,14 +226,14 @@ def test_convolution_and_rnn_keep_their_memory_layout(provision_kits, tmp_path, 
 
 def test_skipped_and_accumulated_batches_resume_in_order(provision_kits, tmp_path):
     def read_batches(directory, last_round):
-        model, batches = create_model(), {}
+        model, batches, batch_count = create_model(), {}, 0
         with start_worker(directory, 0, model, create_optimizer(model)) as optimizer:
             for batch in optimizer.iterate_batches(DataLoader(range(9), 2, shuffle=True)):
                 if optimizer.round == last_round:
                     break
                 if len(batch) > 1:
                     batches[optimizer.step_index] = batch.tolist()
-                    if len(batches) % 3 == 0:
+                    if (batch_count := batch_count + 1) % 3 == 0:
                         optimizer.step()
         return batches
 

@@ -63,6 +63,20 @@ def create_module(config, encoding):
 
     return Network()
 
+def create_normalized_module(config, encoding):
+    import torch
+
+    class Network(torch.nn.Module):
+        def __init__(self):
+            super().__init__()
+            self.scale = torch.nn.BatchNorm1d(encoding.numeric_count)
+            self.layer = torch.nn.Linear(encoding.numeric_count, 1)
+
+        def forward(self, numeric, categorical):
+            return self.layer(self.scale(numeric))
+
+    return Network()
+
 def load_old_module(config, encoding):
     from gradmesh.pytorch import load_module
 
@@ -141,6 +155,31 @@ def test_new_keys_and_columns_change_no_score_and_get_gradients(workspace, model
     scores = trainer.predict(parameters, batch)
     batch.categorical[:, -1] = np.roll(batch.categorical[:, -1], 1)
     assert np.abs(trainer.predict(parameters, batch) - scores).max() > 1e-6
+
+
+def test_a_new_column_gets_a_gradient_through_a_normalization(workspace):
+    pytest.importorskip("torch")
+    write_job(model := 'factory = "factories:create_normalized_module"')
+    plan = check_job(Path("job.toml"))
+    config, encoding = plan.manifest.job.model, plan.manifest.encoding
+    old_parameters = create_trainer(config, encoding).create_parameters(0)
+    save_model(Path("old.safetensors"), old_parameters, config, encoding)
+    write_job(f"{model}\n{INITIAL}\nl2 = 0.0", age=[1.5, 7])
+
+    plan = check_job(Path("job.toml"))
+
+    assert_old_scores(plan)
+    trainer = create_trainer(plan.manifest.job.model, plan.manifest.encoding)
+    batch = read_all(Path("rows.parquet"), plan.manifest.encoding)
+    weights, gradients = (
+        trainer.layout.split_vector(vector)["layer.weight"]
+        for vector in (
+            plan.initial_parameters,
+            trainer.compute_gradient(plan.initial_parameters, batch)[1],
+        )
+    )
+    [gradient] = gradients[weights == 0]
+    assert abs(gradient) > 0.1
 
 
 def test_keys_keep_their_weights_through_a_chain_of_jobs(workspace):

@@ -32,10 +32,10 @@ def create_trainer(model_config: ModelConfig, encoding: FeatureEncoding) -> Trai
 
 
 def create_example_batch(encoding: FeatureEncoding) -> Batch:
-    """Return two rows of zeros, for a test of the user's model."""
+    """Return two rows with zeros and each column's first bucket, for a test of the user's model."""
     return Batch(
         np.zeros((2, encoding.numeric_count), np.float32),
-        np.zeros((2, encoding.categorical_count), np.int32),
+        np.array([encoding.list_bucket_offsets()] * 2, np.int32),
         np.zeros(2, np.float32),
     )
 

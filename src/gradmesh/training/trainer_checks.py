@@ -118,7 +118,6 @@ def _find_key_tables(
 ) -> set[str]:
     """Return those of `names` whose rows 0 and 1 affect only the scores of that bucket."""
     batch = create_example_batch(encoding)
-    batch.categorical[:] = encoding.list_bucket_offsets()
     batch.categorical[:, 0] = 0, 1
     scores = trainer.predict(parameters.copy(), batch)
 

@@ -42,11 +42,9 @@ def transfer_parameters(
     saved: SavedModel, config: ModelConfig, encoding: FeatureEncoding, seed: int
 ) -> tuple[FeatureEncoding, FloatVector]:
     """Return the job's encoding and initial parameters. `encoding` is from `inherit_encoding`."""
-    trainer, sources = (
-        create_trainer(config, encoding),
-        find_input_sources(saved.encoding, encoding),
-    )
+    trainer = create_trainer(config, encoding)
     if config.factory is None:
+        sources = find_input_sources(saved.encoding, encoding)
         return encoding, _transfer_built_in_model(saved, trainer, sources, seed)
     old_names, names = set(saved.encoding.get_column_names()), set(encoding.get_column_names())
     if dropped_names := old_names - names:
@@ -55,8 +53,8 @@ def transfer_parameters(
             "data.ignore"
         )
     for is_numeric_first in (True, False):
-        parameters = _transfer_custom_model(saved, trainer, sources, seed, is_numeric_first)
-        if parameters is not None and _has_old_scores(saved, trainer, parameters, encoding):
+        parameters = _transfer_custom_model(saved, trainer, encoding, seed, is_numeric_first)
+        if parameters is not None:
             return encoding, parameters
     problem = f"the tensors of {config.factory} cannot be extended without changing its scores"
     if added_names := names - old_names:
@@ -86,9 +84,14 @@ def _transfer_built_in_model(
 
 
 def _transfer_custom_model(
-    saved: SavedModel, trainer: Trainer, sources: InputSources, seed: int, is_numeric_first: bool
+    saved: SavedModel,
+    trainer: Trainer,
+    encoding: FeatureEncoding,
+    seed: int,
+    is_numeric_first: bool,
 ) -> FloatVector | None:
     """Infer the meaning of each axis that has grown from its two sizes, or return None."""
+    sources, new_inputs = find_input_sources(saved.encoding, encoding), []
     parameters = np.array(trainer.create_parameters(seed), np.float32)
     old_tensors = saved.trainer.layout.split_vector(saved.parameters)
     for name, tensor in trainer.layout.split_vector(parameters).items():
@@ -104,7 +107,16 @@ def _transfer_custom_model(
         matches = [item for item in candidates if (item.max(initial=-1) + 1, len(item)) == sizes]
         if other_axes or not matches:
             return None
+        if (initial := rows[is_new := matches[0] == NEW_INPUT]).any():
+            new_inputs.append((rows, is_new, initial))
         _copy_rows(old_rows, rows, matches[0])
+    if not _has_old_scores(saved, trainer, parameters, encoding):
+        return None
+    # A product of two zeros, such as a normalization's weight and the next layer's, never changes.
+    for rows, is_new, initial in new_inputs:
+        rows[is_new] = initial
+        if not _has_old_scores(saved, trainer, parameters, encoding):
+            rows[is_new] = 0
     return parameters
 
 

@@ -36,16 +36,15 @@ _MAX_MISMATCH_FRACTION = 0.002
 class _ScoringModule(nn.Module):
     """Gives a module the inputs and the output of the built-in models' graphs."""
 
-    def __init__(self, module: nn.Module) -> None:
+    def __init__(self, module: nn.Module, encoding: FeatureEncoding) -> None:
         super().__init__()
         self.module = module
+        self._first_buckets = encoding.list_bucket_offsets()
 
     def forward(self, numeric: Tensor, categorical: Tensor) -> Tensor:
         # The graphs of some layers, such as EmbeddingBag, fail on 0 rows. They get one more.
-        numeric, categorical = (
-            torch.cat([inputs, inputs.new_zeros(1, inputs.shape[1])])
-            for inputs in (numeric, categorical.long())
-        )
+        numeric = torch.cat([numeric, numeric.new_zeros(1, numeric.shape[1])])
+        categorical = torch.cat([categorical, categorical.new_tensor([self._first_buckets])]).long()
         with OperatorReplacement():
             logits: Tensor = self.module(numeric, categorical)
         return logits.reshape(-1)[:-1].double().sigmoid()
@@ -70,12 +69,12 @@ def trace_module(module: nn.Module, encoding: FeatureEncoding) -> ModelProto:
         )
     inputs = (
         torch.zeros(_EXAMPLE_ROW_COUNT, encoding.numeric_count),
-        torch.zeros(_EXAMPLE_ROW_COUNT, encoding.categorical_count, dtype=torch.int32),
+        torch.tensor([encoding.list_bucket_offsets()] * _EXAMPLE_ROW_COUNT, dtype=torch.int32),
     )
     row_count = torch.export.Dim("row_count")
     try:
         program = torch.onnx.export(
-            _ScoringModule(module).cpu().eval(),
+            _ScoringModule(module, encoding).cpu().eval(),
             inputs,
             input_names=["numeric", "categorical"],
             output_names=["score"],
