@@ -27,7 +27,7 @@ from gradmesh.transport.certificates import Authority, sign_bytes, verify_signat
 from gradmesh.transport.handshake import Hello
 
 # The range of protocol versions that this release can use.
-MIN_PROTOCOL_VERSION, PROTOCOL_VERSION = 4, 4
+MIN_PROTOCOL_VERSION, PROTOCOL_VERSION = 5, 5
 # A share of 64 bits then has at most 512 kB.
 _MAX_SMALL_MODEL_SIZE = 2**16
 
