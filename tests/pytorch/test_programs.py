@@ -98,10 +98,12 @@ def test_a_step_with_a_closure_gives_pytorchs_result(check_program, keyword):
             return loop.loss
 
         if isinstance(loop.mesh, PlainOptimizer):
-            return compute_gradients(), loop.mesh.step()
-        step = loop.mesh.step
-        loss = step(closure=compute_gradients) if keyword else step(compute_gradients)
-        assert loss is loop.loss
+            compute_gradients()
+            loop.mesh.step()
+        elif keyword:
+            assert loop.mesh.step(closure=compute_gradients) is loop.loss
+        else:
+            assert loop.mesh.step(compute_gradients) is loop.loss
 
     check_program(Program(run_step=run_step), {})
 
