@@ -43,6 +43,7 @@ FRAUD_RATES = {
     "hotspots": lambda quantiles: np.where(quantiles > 0.95, 0.15, 0.015),
     **dict.fromkeys(("tenfold", "tiny", "private_keys"), lambda quantiles: 0.008 * 10**quantiles),
 }
+GOLDEN_RATIO = 0.618034
 FIELD_NAMES = ("numeric", "categorical", "labels")
 
 
@@ -84,15 +85,16 @@ class RowSampler:
         return Batch(*fields, is_withheld, weights=weights)
 
 
-class SwitchingSampler:
-    """Reads from `later` from the minibatch `switch_index` on."""
+class DriftingSampler:
+    """The fraction of minibatches from `later` rises from 0 to 1 in the range `step_indexes`."""
 
-    def __init__(self, first, later, switch_index):
-        self._samplers, self._switch_index = (first, later), switch_index
+    def __init__(self, first, later, step_indexes):
+        self._samplers, self._step_indexes = (first, later), step_indexes
         self.row_count = first.row_count
 
     def read_batch(self, step_index):
-        return self._samplers[step_index >= self._switch_index].read_batch(step_index)
+        fraction = (step_index - self._step_indexes.start) / len(self._step_indexes)
+        return self._samplers[step_index * GOLDEN_RATIO % 1 < fraction].read_batch(step_index)
 
 
 def list_site_sizes(name, worker_count, shard_count=None):

@@ -35,6 +35,9 @@ SUM_ATTACKS = [
 ]
 GROUPS = {
     "honest": [{}, {"has_wrong_labels": True, "is_defended": False}],
+    "stopping": list_cases(
+        ["", *sweep_key("false_validation", "scale", -1, 1)], has_early_stopping=True
+    ),
     "simple": list_cases(["gradient_scale scale=10", "stale_gradient"]),
     # The worst attacks of workers that a search at 20 workers has found, for the larger jobs.
     "worst": list_cases(

@@ -15,8 +15,8 @@ from benchmarks.attacks.data import (
     LONG_TASK,
     LONG_TASK_ROUNDS,
     LOOP_MODEL,
+    DriftingSampler,
     RowSampler,
-    SwitchingSampler,
     list_site_sizes,
     load_task,
 )
@@ -36,7 +36,6 @@ from gradmesh.worker.job_worker import create_checked_trainer, create_worker_lea
 
 WEIGHT_TEST = "weights"
 CURVE_INTERVAL_ROUNDS = 8
-SWITCH_FRACTION = 0.25
 # Late workers may always cost three start timeouts. With the default, that minimum would hide the
 # bound of a long job, because these jobs last only about 15 s.
 START_TIMEOUT_SECONDS = 2
@@ -139,7 +138,7 @@ def create_fraud_job(trial, task):
         if task.later_shards and index is not None:
             later = RowSampler(task.later_shards[index], training.batch_size, seed)
             step_count = training.rounds * training.local_steps
-            sampler = SwitchingSampler(sampler, later, int(SWITCH_FRACTION * step_count))
+            sampler = DriftingSampler(sampler, later, range(step_count // 8, 3 * step_count // 4))
         source = FlippedLabels(sampler) if is_flipped else sampler
         return create_worker_learner(manifest, trainer, source, sampler.row_count)
 

@@ -29,12 +29,14 @@ class TaskSpec:
     """`first` describes a fifth of the shards, and the others are then added to the job.
 
     Attributes:
+        card_count: Each shard has this many keys of its own, which say nothing about the label.
         rate_factor: Multiplies all label rates during the job.
     """
 
     common: ShardSpec = ShardSpec()
     last: ShardSpec | None = None
     first: ShardSpec | None = None
+    card_count: int = 0
     rate_factor: float = 1.0
 
 
@@ -44,13 +46,14 @@ UNUSUAL_TASKS = {
     "sampled": TaskSpec(ShardSpec(0.01, 100_000, 50), ShardSpec(0.1, 100_000, 50)),
     "one_sampled": TaskSpec(last=ShardSpec(negative_weight=50)),
     "amounts": TaskSpec(ShardSpec(row_count=100_000, weight_sigma=2.5)),
+    "cards": TaskSpec(ShardSpec(0.002, 10_000), ShardSpec(0.1, 10_000), card_count=2000),
     "added": TaskSpec(ShardSpec(0.02), first=ShardSpec(0.001)),
     "rising": TaskSpec(ShardSpec(0.002), ShardSpec(0.02), rate_factor=10),
     "falling": TaskSpec(ShardSpec(0.005), ShardSpec(0.05), rate_factor=0.05),
 }
 
 
-def sample_table(row_count, positive_rate, generator):
+def sample_table(row_count, positive_rate, cards, generator):
     """Also return each row's probability."""
     values = generator.normal(size=(row_count + 10_000, len(COEFFICIENTS)))
     keys = generator.integers(len(KEY_EFFECTS), size=len(values))
@@ -60,12 +63,15 @@ def sample_table(row_count, positive_rate, generator):
     probabilities = odds / (1 + odds)
     columns = {f"value_{index}": column for index, column in enumerate(values.T)}
     columns["key"] = np.char.add("key-", keys.astype(str))
+    if cards:
+        numbers = generator.integers(cards.start, cards.stop, len(values))
+        columns["card"] = np.char.add("card-", numbers.astype(str))
     columns["label"] = generator.random(len(values)) < probabilities
     return pa.table(columns)[:row_count], probabilities[:row_count]
 
 
-def write_shard(path, spec, generator, rate_factor=1.0):
-    table, _ = sample_table(spec.row_count, rate_factor * spec.positive_rate, generator)
+def write_shard(path, spec, cards, generator, rate_factor=1.0):
+    table, _ = sample_table(spec.row_count, rate_factor * spec.positive_rate, cards, generator)
     labels = table["label"].to_numpy()
     weights = generator.lognormal(0, spec.weight_sigma, len(table))
     table = table.append_column("weight", [weights * np.where(labels, 1, spec.negative_weight)])
@@ -82,11 +88,12 @@ def write_unusual_task(directory, name, worker_count, seed):
             "added" if task.first and not is_first else "shards",
             f"{index:04}.parquet",
         )
-        write_shard(directory / group / file_name, spec, generator)
+        cards = range(index * task.card_count, (index + 1) * task.card_count)
+        write_shard(directory / group / file_name, spec, cards, generator)
         if task.rate_factor != 1:
-            write_shard(directory / "later" / file_name, spec, generator, task.rate_factor)
+            write_shard(directory / "later" / file_name, spec, cards, generator, task.rate_factor)
         rate = task.rate_factor * spec.positive_rate
-        holdouts.append(sample_table(HOLDOUT_ROW_COUNT // worker_count, rate, generator))
+        holdouts.append(sample_table(HOLDOUT_ROW_COUNT // worker_count, rate, cards, generator))
     tables, probabilities = zip(*holdouts, strict=True)
     pq.write_table(pa.concat_tables(tables), directory / "holdout.parquet")
     np.save(directory / "probabilities.npy", np.concatenate(probabilities))

@@ -73,7 +73,9 @@ def test_rare_positive_rows_keep_their_weight_if_the_batch_size_is_known(batch_s
     mean_row, model = np.eye(9)[0], -9 * np.eye(9)[0]
     settings = replace(CONTEXT.settings, positive_rate=rate, batch_size=batch_size)
     job = CONTEXT.roster.membership, settings, 9
-    calibration = create_calibration(Gradient(rate * mean_row, 0.0, 1), model, create_context(*job))
+    calibration = create_calibration(
+        Gradient(rate * mean_row, 0.0, 1), model, create_context(*job), 0
+    )
     context, counts, applied = create_context(*job, calibration=calibration), [], []
     for _ in range(30):
         inputs = []

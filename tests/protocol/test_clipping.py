@@ -37,7 +37,9 @@ def compute_factors(
 ):
     """`counts` has the workers in each of the first pushes, and `member` fields of worker 0."""
     stops = np.cumsum([*counts, *[1] * (len(vectors) - len(counts))]).tolist()
-    members = [Member(0, "a", **dict(member)), *(Member(i, "a") for i in range(1, stops[-1] + 20))]
+    first, indexes = Member(0, "a", **dict(member)), range(1, stops[-1] + 20)
+    deviation = -first.label_deviation / len(indexes)
+    members = [first, *(Member(index, "a", label_deviation=deviation) for index in indexes)]
     membership = Membership([Site("a", ("a",))], members, lambda _: AMENDMENT)
     membership.apply_amendments(amendments)
     inputs = [
@@ -47,7 +49,7 @@ def compute_factors(
     job = membership.copy_version(membership.version), ProtocolSettings(rounds=1, **settings), SIZE
     context = create_context(*job)
     if zero_label is not None:
-        calibration = create_calibration(Gradient(zero_label, 0.0, 1), np.ones(SIZE), context)
+        calibration = create_calibration(Gradient(zero_label, 0.0, 1), np.ones(SIZE), context, 0)
         context = create_context(*job, calibration=calibration)
     context = replace(context, plan=replace(context.plan, position=position))
     return compute_clip(inputs, context).factors

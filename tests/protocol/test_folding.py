@@ -36,7 +36,7 @@ def fold_values(values, context, model_share=None, worker=None):
 
 def calibrate_model(model, context):
     dense, tables = context.layout.split_values(np.zeros_like(model))
-    return create_calibration(Gradient(dense, 0.0, 1, tables=tables), model, context)
+    return create_calibration(Gradient(dense, 0.0, 1, tables=tables), model, context, 0)
 
 
 @pytest.mark.parametrize("scale", [1, 1e6])

@@ -89,6 +89,8 @@ def test_an_injected_attack_scales_a_large_gradient():
 
 
 def test_the_calibration_has_a_large_zero_label_gradient():
-    calibration = create_calibration(Gradient(np.full(SIZE, 1e7), 0.0, 1), np.zeros(SIZE), CONTEXT)
+    calibration = create_calibration(
+        Gradient(np.full(SIZE, 1e7), 0.0, 1), np.zeros(SIZE), CONTEXT, 0
+    )
     decoded = decode_mean(Vector(calibration.share, calibration.shift), 1, SIZE, np.float32)
     np.testing.assert_allclose(abs(decoded), 1e7, rtol=0.01)

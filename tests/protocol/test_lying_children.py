@@ -49,8 +49,14 @@ LIES = [
     ("value above", lambda push: change_vector(push, share=b"\x10\xff" + push.vector.share[2:])),
     ("does not encode", lambda push: replace(push, vector=encode_vector(np.ones(SIZE), 64))),
     ("bytes of usage", lambda push: change_vector(push, usage=bytes(2 * SIZE))),
-    ("a calibration", lambda push: change_vector(push, calibration=Calibration(7, b"", 0, b""))),
-    ("does not encode", lambda push: change_vector(push, calibration=Calibration(1, b"", 0, b""))),
+    (
+        "a calibration",
+        lambda push: change_vector(push, calibration=Calibration(7, b"", 0, b"", None)),
+    ),
+    (
+        "does not encode",
+        lambda push: change_vector(push, calibration=Calibration(1, b"", 0, b"", None)),
+    ),
     ("6 bands", lambda push: replace(push, medians=WorkerMedians((0.0,) * 6, 0, 0, 0))),
     ("do not fit", lambda push: replace(push, clips=(Clip(0, 99, 5),))),
     ("do not fit", lambda push: replace(push, clips=(Clip(0, 1, 5),) * 99)),
@@ -78,7 +84,7 @@ def test_a_sum_of_extreme_pushes_is_valid(liar_count, value):
     context, values = change_settings(CONTEXT, positive_rate=0.1), np.full(SIZE, float(value))
     short, pushes = encode_vector(values, 8), list_inputs(range(10), OTHER, context=context)
     vector = encode_vector(values, 16)
-    calibration = Calibration(1.0, vector.share, vector.shift, short.share)
+    calibration = Calibration(1.0, vector.share, vector.shift, short.share, None)
     vector = replace(vector, calibration=calibration)
     fields = {
         "checksum": sketch_vector(vector, SIZE).checksum,

@@ -53,7 +53,7 @@ def test_a_calibration_follows_a_change_that_exceeds_its_sampling_error(
 ):
     """`deviation` is the distance of a typical worker's zero-label gradient from the mean."""
     previous, gradient = np.array([4.0, 0]), np.array([4.0, change])
-    calibration = Calibration(WORKER_COUNT, encode_vector(previous, 16).share, 0, b"")
+    calibration = Calibration(WORKER_COUNT, encode_vector(previous, 16).share, 0, b"", None)
     context = create_context(
         CONTEXT.roster.membership, CONTEXT.settings, 2, calibration=calibration
     )

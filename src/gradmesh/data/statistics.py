@@ -1,6 +1,7 @@
 """Statistics that each site computes on its shard, in one pass that also validates it."""
 
 import logging
+import math
 import os
 from collections.abc import Collection, Sequence
 from functools import partial
@@ -30,10 +31,15 @@ _logger = logging.getLogger(__name__)
 
 
 class LabelWeights(msgspec.Struct, frozen=True):
-    """The sums of `data.weight_column` and of its square, each for the labels 0 and 1."""
+    """The sums of `data.weight_column` and of its square, each for the labels 0 and 1.
+
+    Attributes:
+        max_positive_weight: The largest weight of a positive row, rounded up to a power of 2.
+    """
 
     sums: tuple[float, float]
     squared_sums: tuple[float, float]
+    max_positive_weight: float = 0.0
 
 
 class ShardStatistics(msgspec.Struct, frozen=True, kw_only=True):
@@ -113,7 +119,7 @@ def compute_statistics(
     )
     profilers: dict[str, ColumnProfiler] = {}
     files_with_rows: dict[str, DataFile] = {}
-    row_count, positive_count, weight_sums = 0, 0, np.zeros((2, 2))
+    row_count, positive_count, weight_sums, max_weight = 0, 0, np.zeros((2, 2)), 0.0
     window_rows = select_window_rows(list_data_files(path), config, Memo())
     if window_rows.problems:
         raise InputError(window_rows.problems[0])
@@ -130,6 +136,7 @@ def compute_statistics(
                 weights = parse_weights(chunk.pop(normalize_name(config.weight_column)))
                 powers = weights.astype(float), np.square(weights, dtype=float)
                 weight_sums += [np.bincount(labels.astype(int), power, 2) for power in powers]
+                max_weight = float(weights[labels > 0].max(initial=max_weight))
             if id_column and roles[id_column] in ("id_column", "ignore"):
                 normalize_keys(chunk.pop(id_column))
             if time_name in unused_names:
@@ -159,6 +166,7 @@ def compute_statistics(
         raise InputError(
             f"{path}: column {config.weight_column!r} is 0 in every row; correct data.weight_column"
         )
+    max_weight = max_weight and 2.0 ** math.ceil(math.log2(max_weight))
     columns = {
         name: profilers[name].build_statistics(f"{path}: column {name!r}", config.bucket_limit)
         for name in sorted(profilers)
@@ -169,7 +177,7 @@ def compute_statistics(
         row_count=round(scale * row_count),
         positive_count=round(scale * positive_count),
         weight_sum=sum(sums),
-        label_weights=LabelWeights(sums, squared_sums) if any(sums) else None,
+        label_weights=LabelWeights(sums, squared_sums, max_weight) if any(sums) else None,
         sampled_row_count=row_count if scale > 1 else None,
         columns=columns,
         sample=sample_rows(sources, config, kinds),

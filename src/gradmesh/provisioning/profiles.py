@@ -28,6 +28,8 @@ from gradmesh.training.learner import MIN_TABLE_ROW_COUNT
 _NOISY_POSITIVE_COUNT = 100
 # A model can tell shards apart whose mean features have a larger squared distance than this.
 _RIDGE_PENALTY = 0.3
+# The bucket for unseen keys counts as having the rows of one among 20 workers.
+_UNSEEN_KEY_FREQUENCY = 0.05
 # The tensors of the built-in models whose first rows belong to the numeric inputs.
 _INPUT_TENSOR_NAMES = ("numeric.weight", "layers.0.weight")
 # An input with less variance, such as a rare flag, hardly affects its shard's loss.
@@ -91,7 +93,7 @@ def _describe_tensor(manifest: Manifest, tensor: TensorSpec) -> TensorProfile:
         return profile
     if row_count == manifest.encoding.bucket_count > 0:
         profile = replace(profile, is_table=True, frequency=_compute_offset(manifest))
-        frequencies = manifest.bucket_frequencies
+        frequencies = _list_key_frequencies(manifest)
     elif tensor.name in _INPUT_TENSOR_NAMES and not manifest.job.model.factory:
         moments = enumerate(manifest.input_moments)
         frequencies = {row: square for row, (_, square) in moments if not 0.4 < square < 2.5}
@@ -99,6 +101,17 @@ def _describe_tensor(manifest: Manifest, tensor: TensorSpec) -> TensorProfile:
         return profile
     rows = tuple((row, f + _compute_offset(manifest)) for row, f in frequencies.items())
     return replace(profile, row_frequencies=rows)
+
+
+def _list_key_frequencies(manifest: Manifest) -> dict[int, float]:
+    """All rows of one worker can get keys that no shard had at provisioning."""
+    encoding, frequencies = manifest.encoding, dict(manifest.bucket_frequencies)
+    offsets = encoding.list_bucket_offsets()
+    for feature, offset in zip(encoding.categorical_features, offsets, strict=True):
+        if feature.key_digests and feature.hashed_bucket_count == 1:
+            bucket = offset + len(feature.key_digests)
+            frequencies[bucket] = max(frequencies.get(bucket, 0.0), _UNSEEN_KEY_FREQUENCY)
+    return frequencies
 
 
 def _has_private_inputs(shards: list[_Features], weights: NDArray[np.float64]) -> bool:
@@ -144,9 +157,20 @@ def _describe_member(
         member,
         label_deviation=weight * mean_weight * (shard.positive_rate - job_rate),
         residual_deviation=0.0,
+        positive_rate=shard.positive_rate,
         gradient_scale=round(max(1, mean_weight) * scale, 2),
         row_weight=_round_value(mean_weight * row_weight),
+        max_row_weight=_round_value(mean_weight * max(row_weight, _compute_max_weight(shard))),
     )
+
+
+def _compute_max_weight(shard: ShardStatistics) -> float:
+    """Return the largest weight of a positive row relative to the mean one, or 0 if unknown."""
+    if (weights := shard.label_weights) is None:
+        return 0.0
+    # The root is exact for one dominant row, and `max_positive_weight` is rounded.
+    max_weight = min(weights.max_positive_weight, math.sqrt(weights.squared_sums[1]))
+    return max_weight * shard.row_count / shard.weight_sum
 
 
 def _compute_similarities(

@@ -13,7 +13,7 @@ from gradmesh.data.distribution import Distribution, round_to_bins
 from gradmesh.data.encoding import FeatureEncoding
 from gradmesh.data.keys import encrypt_hashes
 from gradmesh.data.shards import list_files
-from gradmesh.data.statistics import LabelWeights, ShardStatistics, compute_statistics
+from gradmesh.data.statistics import ShardStatistics, compute_statistics
 from gradmesh.errors import InputError, ReadError
 from gradmesh.job import load_job
 from gradmesh.training.output_file import open_output_file
@@ -136,7 +136,9 @@ def _round_rare_weights(statistics: ShardStatistics) -> ShardStatistics:
         first, second = (float(f"{x:.2g}") if n < _MIN_VALUE_COUNT else x for x, n in pairs)
         return first, second
 
-    weights = LabelWeights(round_sums(weights.sums), round_sums(weights.squared_sums))
+    weights = replace(
+        weights, sums=round_sums(weights.sums), squared_sums=round_sums(weights.squared_sums)
+    )
     return replace(statistics, label_weights=weights, weight_sum=sum(weights.sums))
 
 

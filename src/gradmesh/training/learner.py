@@ -23,12 +23,13 @@ from gradmesh.protocol import (
 )
 from gradmesh.training.built_in import BuiltInTrainer
 from gradmesh.training.config import TrainingConfig
+from gradmesh.training.label_rates import LabelCounter
 from gradmesh.training.layout import ParameterLayout
 from gradmesh.training.lookahead import LookaheadLearner
 from gradmesh.training.moving_average import AveragingLearner
 from gradmesh.training.task_source import TaskSource
 from gradmesh.training.time_limit import TimeLimit
-from gradmesh.training.trainer import Trainer
+from gradmesh.training.trainer import LossProvider, Trainer
 from gradmesh.training.trainer_checks import compute_checked_gradient
 from gradmesh.training.wrapper import LearnerWrapper
 
@@ -51,13 +52,6 @@ class LearnerProvider(Protocol):
         ...
 
 
-@runtime_checkable
-class LossProvider(Protocol):
-    """A `Trainer` whose validation loss does not include its regularizer."""
-
-    def compute_loss(self, parameters: FloatVector, batch: Batch) -> float: ...
-
-
 def create_learner(
     trainer: Trainer,
     batch_source: BatchSource,
@@ -77,7 +71,7 @@ def create_learner(
         has_sparse_tables: False for a manifest without any, as that of an earlier release.
     """
     split = cast(Split, batch_source) if training_config.validation_fraction else None
-    source = TaskSource(batch_source, training_config.batch_size)
+    source = TaskSource(counter := LabelCounter(batch_source, trainer), training_config.batch_size)
     if isinstance(trainer, LearnerProvider):
         learner = trainer.create_learner(
             source, objective_weight, training_config, has_sparse_tables
@@ -89,7 +83,7 @@ def create_learner(
     if initial_parameters is not None:
         learner.load_state(LearnerState(initial_parameters))
     validator = _Validator(trainer, split, training_config.batch_size) if split else None
-    learner = _TaskLearner(learner, source, validator)
+    learner = _TaskLearner(learner, source, counter, validator)
     if training_config.lookahead_steps:
         learner = LookaheadLearner(learner, training_config)
     return AveragingLearner(learner, training_config) if training_config.is_continuous else learner
@@ -132,9 +126,16 @@ class _Validator:
 class _TaskLearner(LearnerWrapper):
     """Implements `has_zero_labels`, `needs_validation` and a changed batch size for a learner."""
 
-    def __init__(self, learner: Learner, source: TaskSource, validator: _Validator | None) -> None:
+    def __init__(
+        self,
+        learner: Learner,
+        source: TaskSource,
+        counter: LabelCounter,
+        validator: _Validator | None,
+    ) -> None:
         super().__init__(learner)
         self._source = source
+        self._counter = counter
         self._validator = validator
 
     def apply_step(self, step: Step) -> None:
@@ -143,6 +144,8 @@ class _TaskLearner(LearnerWrapper):
 
     def compute_gradient(self, task: GradientTask) -> Gradient:
         gradient = self._source.compute_gradient(self._learner, task)
+        if task.has_zero_labels:
+            gradient = self._counter.add_rates(gradient, self.get_parameters())
         if not (task.needs_validation and self._validator):
             return gradient
         validation = self._validator.validate_model(self.get_parameters(), task.reference)

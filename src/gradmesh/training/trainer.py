@@ -35,3 +35,10 @@ class Trainer(Protocol):
     def predict(self, parameters: FloatVector, batch: Batch) -> FloatVector:
         """Return the probability of label 1 for each row of `batch`."""
         ...
+
+
+@runtime_checkable
+class LossProvider(Protocol):
+    """A `Trainer` whose validation loss does not include its regularizer."""
+
+    def compute_loss(self, parameters: FloatVector, batch: Batch) -> float: ...

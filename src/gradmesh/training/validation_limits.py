@@ -11,8 +11,7 @@ import numpy as np
 
 from gradmesh.data.encoding import FeatureEncoding
 from gradmesh.training.factory import create_example_batch
-from gradmesh.training.learner import LossProvider
-from gradmesh.training.trainer import Trainer
+from gradmesh.training.trainer import LossProvider, Trainer
 
 _RARE_LABEL_ROW_COUNT = 100
 _MIN_SAMPLE_ROW_COUNT = 1 << 16

@@ -37,8 +37,11 @@ class Member(Struct, frozen=True):
     residual_deviation: float = 0.0
     # How much longer its features and its size make the shard's gradient than the job's.
     gradient_scale: float = 1.0
-    # The typical weight in a minibatch of its rows with the rarer label. Other rows matter little.
+    # The typical and the largest weight in a minibatch of one of its positive rows.
     row_weight: float = 1.0
+    max_row_weight: float = 1.0
+    # The label rate of its statistics. Members of 0.6.0 and earlier have only `label_deviation`.
+    positive_rate: float | None = None
 
 
 class Amendment(Struct, frozen=True):

@@ -16,6 +16,7 @@ import numpy as np
 from gradmesh.arrays import Buffer, FloatVector
 from gradmesh.kernels.matrices import sum_squares
 from gradmesh.kernels.vectors import compute_magnitude
+from gradmesh.protocol.consensus.shard_profiles import get_label_rate
 from gradmesh.protocol.reduce.blocks import (
     check_share,
     decode_mean,
@@ -31,6 +32,7 @@ from gradmesh.protocol.reduce.clipping import (
     create_clip_input,
 )
 from gradmesh.protocol.reduce.context import RoundContext
+from gradmesh.protocol.reduce.expectations import get_job_profile
 from gradmesh.protocol.reduce.fold_layout import FoldLayout, get_fold_layout
 from gradmesh.protocol.reduce.folding import Fold, fold_vectors
 from gradmesh.protocol.reduce.metric import compute_medians
@@ -38,13 +40,20 @@ from gradmesh.protocol.wire.learning import Gradient
 from gradmesh.protocol.wire.pushes import Push
 from gradmesh.protocol.wire.settings import MAX_GRADIENT_VALUE, TrackingConfig
 from gradmesh.protocol.wire.signatures import compute_digest
-from gradmesh.protocol.wire.vectors import Calibration, Vector
+from gradmesh.protocol.wire.vectors import MAX_RATE_FACTOR, Calibration, Vector
 
 _FOLD_BITS, _MODEL_BITS = 16, 8
 # A new model changes fastest, so the interval doubles from the first value to the second.
 _MIN_INTERVAL_ROUNDS, _MAX_INTERVAL_ROUNDS = 4, 32
 # A larger copy of the model would slow the first rounds, in which no attack can enlarge it much.
 _MAX_EARLY_MODEL_SIZE = 1 << 20
+# The previous `rate_factor` counts as much as this many positive rows of a worker.
+_PRIOR_POSITIVE_COUNT = 4
+# A shard without positives counts as having this fraction of the job's rate.
+_MIN_RATE_FRACTION = 0.05
+# A label allowance is a multiple of the previous calibration. With this limit, 5% of the workers
+# add at most 0.6 of that to the next one, so they cannot lengthen it without end.
+_MAX_DEVIATION_RATIO = 8
 
 
 def needs_calibration(context: RoundContext) -> bool:
@@ -57,9 +66,9 @@ def needs_calibration(context: RoundContext) -> bool:
 
 
 def create_calibration(
-    gradient: Gradient, model: FloatVector, context: RoundContext
+    gradient: Gradient, model: FloatVector, context: RoundContext, index: int
 ) -> Calibration:
-    """`gradient` is that for the label 0."""
+    """`gradient` is that of worker `index` for the label 0."""
     assert gradient.values is not None
     layout = get_fold_layout(context)
     bits = list_push_bits(TrackingConfig(), context.layout)
@@ -69,7 +78,26 @@ def create_calibration(
     is_omitted = is_early and layout.model_size > _MAX_EARLY_MODEL_SIZE
     model_share = b"" if is_omitted else _encode_model(model, gradient.buffer_slices, context)
     vector = encode_vector(fold.values, _FOLD_BITS)
-    return Calibration(float(gradient.weight), vector.share, vector.shift, model_share)
+    rates = gradient.predicted_rate, _estimate_rate_factor(gradient, index, context)
+    return Calibration(
+        float(gradient.weight), vector.share, vector.shift, model_share, None, *rates
+    )
+
+
+def _estimate_rate_factor(gradient: Gradient, index: int, context: RoundContext) -> float:
+    """A worker with few positive rows stays near the job's previous factor."""
+    calibration, membership = context.clip_state.calibration, context.roster.membership
+    previous = calibration.rate_factor if calibration else 1.0
+    if not gradient.counted_row_count:
+        return previous
+    profile, weight = get_job_profile(context), membership.objective_weights.get(index, 1.0)
+    member = membership.members[index]
+    expected = get_label_rate(member, weight, context.settings.positive_rate)
+    min_rate = _MIN_RATE_FRACTION * profile.positive_rate
+    prior_rate = _PRIOR_POSITIVE_COUNT * member.row_weight / gradient.counted_row_count
+    observed = max(gradient.positive_rate, previous * min_rate) + previous * prior_rate
+    factor = observed / (max(expected, min_rate) + prior_rate)
+    return min(max(factor, 1 / MAX_RATE_FACTOR), MAX_RATE_FACTOR)
 
 
 def _encode_model(model: FloatVector, buffers: Sequence[slice], context: RoundContext) -> Buffer:
@@ -114,12 +142,16 @@ def merge_calibrations(pushes: Sequence[Push], context: RoundContext) -> Calibra
     # The job's medians do not describe zero-label gradients.
     state = msgspec.structs.replace(context.clip_state, medians=None)
     inputs = [_create_input(*pair, layout) for pair in pairs]
-    factors, medians, _ = compute_clip(inputs, replace(context, clip_state=state))
+    factors, medians, _ = compute_clip(
+        inputs, replace(context, clip_state=state), _MAX_DEVIATION_RATIO
+    )
     gradient = np.zeros(layout.size, np.float32)
     for part, factor in zip(parts, factors, strict=True):
         gradient += factor * part.weight / weight * _decode_gradient(part, layout)
     vector, model_share = encode_vector(gradient, _FOLD_BITS), _merge_models(parts, layout)
-    return Calibration(weight, vector.share, vector.shift, model_share, medians)
+    rates = np.array([(part.predicted_rate, part.rate_factor) for part in parts]).T
+    median_rates = compute_medians(rates, np.array([part.weight for part in parts])).tolist()
+    return Calibration(weight, vector.share, vector.shift, model_share, medians, *median_rates)
 
 
 def remove_sampling_error(

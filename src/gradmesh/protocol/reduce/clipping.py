@@ -12,7 +12,6 @@ version those of all workers, for the parents that have too few inputs.
 import math
 import statistics
 from collections.abc import Mapping, Sequence
-from functools import lru_cache
 from typing import NamedTuple
 
 import numpy as np
@@ -23,6 +22,14 @@ from gradmesh.protocol.consensus.roster import Roster
 from gradmesh.protocol.reduce.averages import AverageUpdate
 from gradmesh.protocol.reduce.blocks import decode_mean
 from gradmesh.protocol.reduce.context import RoundContext
+from gradmesh.protocol.reduce.expectations import (
+    PARALLEL_FACTOR,
+    Expectations,
+    compute_expectations,
+    compute_positive_rate,
+    estimate_predicted_rate,
+    get_job_profile,
+)
 from gradmesh.protocol.reduce.fold_layout import get_fold_layout
 from gradmesh.protocol.reduce.folding import Fold, fold_vectors
 from gradmesh.protocol.reduce.metric import (
@@ -37,9 +44,7 @@ from gradmesh.protocol.wire.pushes import Average, Push
 from gradmesh.protocol.wire.settings import ProtocolSettings
 from gradmesh.protocol.wire.vectors import Vector
 
-# What a label deviation of 1 adds to the radius along the zero-label gradient, and across it, in
-# multiples of that gradient's norm. A shard's frauds differ from the job's, which adds the latter.
-_PARALLEL_FACTOR = 1.5
+# As `PARALLEL_FACTOR`, but across the zero-label gradient. A shard's frauds differ from the job's.
 _ORTHOGONAL_FACTOR = 0.9
 # After these rounds, the model has learned the job's frauds. The latter factor is then lower, and
 # only an unusual `gradient_scale` multiplies it. journal/hotspot-allowance.md
@@ -63,12 +68,12 @@ _MIN_POSITIVE_COUNT = 16
 # Until it has, one such row may be this many times as long as the mean one, and it or its absence
 # may add this growth. With 4 and 32, an attack exceeded the bound. journal/rare-positives.md
 _ROW_LENGTH_FACTOR, _ROW_GROWTH = 3.5, 16
+# With row weights, it may outweigh all that a typical worker has in an average by this factor.
+_MAX_ROW_FRACTION = 1.7
 # The limits are at least this multiple of what the worker at a high rank needs. A loss spike
 # decays over about ten rounds. journal/oscillation-clipped-honest-sites.md
 _RANK_MARGIN, _RADIUS_FACTOR_DECAY = 2, 0.9
 _TINY = 1e-100
-
-_WorkerValues = tuple[tuple[int, float], ...]
 
 
 class ClipInput(NamedTuple):
@@ -99,24 +104,6 @@ class ClipResult(NamedTuple):
     averages: Sequence[Average] = ()
 
 
-class _Expectations(NamedTuple):
-    """What the manifest says about the workers of each input.
-
-    Attributes:
-        worker_weights: The largest weight of one, times the root of their number.
-        surpluses: The sum of their positive label deviations. `deficits` has the negative ones.
-        spreads: The length of the sum of their label deviations, if each has its own direction.
-    """
-
-    weights: Doubles
-    worker_weights: Doubles
-    scales: Doubles
-    allowances: Doubles
-    surpluses: Doubles
-    deficits: Doubles
-    spreads: Doubles
-
-
 class _Measurements(NamedTuple):
     """Each input's signed length along the zero-label gradient, and its length across it.
 
@@ -145,17 +132,16 @@ def create_clip_input(push: Push) -> ClipInput:
     return ClipInput(push.vector, push.weights, loss, push.medians, push.average, lengths)
 
 
-def compute_clip(inputs: Sequence[ClipInput], context: RoundContext) -> ClipResult:
-    """The result has the same bits on every machine."""
+def compute_clip(
+    inputs: Sequence[ClipInput], context: RoundContext, max_deviation_ratio: float = math.inf
+) -> ClipResult:
+    """The result has the same bits on every machine. See `compute_expectations` for the ratio."""
     settings, roster = context.settings, context.roster
     if not (inputs and settings.influence.enabled and roster.attacker_count):
         return ClipResult([1.0] * len(inputs))
     if len(inputs) == 1:
         return ClipResult([1.0], inputs[0].medians)
-    job_allowances = tuple(settings.influence.allowances.items())
-    groups = (tuple(item.weights.items()) for item in inputs)
-    rows = [_compute_expectation(roster, group, job_allowances) for group in groups]
-    expected = _Expectations(*np.array(rows).T)
+    expected = compute_expectations((item.weights for item in inputs), context, max_deviation_ratio)
     votes = _count_votes(inputs, roster.attacker_count)
     # Attackers can control the medians of few workers.
     has_honest_majority = votes.sum() > 2 * roster.attacker_count
@@ -164,12 +150,13 @@ def compute_clip(inputs: Sequence[ClipInput], context: RoundContext) -> ClipResu
         inputs, expected.weights, votes, job_medians, context
     )
     relative_scales = expected.scales / expected.scales.min()
-    limits, rate = settings.influence.limit * relative_scales, settings.positive_rate
+    limits, rate = settings.influence.limit * relative_scales, compute_positive_rate(context)
     medians = _compute_worker_medians(inputs, measured, expected, votes, update.losses)
     reports = [job_medians or item.medians for item in inputs]
     usual_radii = limits * _predict_norms(measured, expected, votes, reports) + _TINY
     (push_weight,) = compute_medians(update.rates[None], votes)
-    row_weights = push_weight * expected.worker_weights / _count_rows(settings)
+    row_weights = np.minimum(expected.row_weights, _compute_max_row_weight(context))
+    row_weights *= push_weight * expected.worker_weights / _count_rows(settings)
     radii = np.maximum(usual_radii, _ROW_LENGTH_FACTOR * measured.unit * row_weights)
 
     def compute_scores(rows: _Measurements, radius_factor: float) -> Doubles:
@@ -219,10 +206,19 @@ def _count_rows(settings: ProtocolSettings) -> float:
     return settings.batch_size * settings.local_steps or math.inf
 
 
-def _compute_min_rate(settings: ProtocolSettings) -> float:
+def _compute_min_rate(context: RoundContext) -> float:
     """Return the weight of a push in a full average."""
-    positive_count = (settings.positive_rate or 1.0) * _count_rows(settings)
+    settings, row_weight = context.settings, get_job_profile(context).row_weight
+    positive_count = (compute_positive_rate(context) or 1.0) * _count_rows(settings) / row_weight
     return min(1 - settings.tracking.smoothing, positive_count / _MIN_POSITIVE_COUNT)
+
+
+def _compute_max_row_weight(context: RoundContext) -> float:
+    """Return the ceiling on the weight of the one positive row that each average admits."""
+    settings = context.settings
+    round_count = min(settings.network.reroute_rounds, 1 / _compute_min_rate(context))
+    positive_count = (compute_positive_rate(context) or 1.0) * _count_rows(settings) * round_count
+    return max(1.0, _MAX_ROW_FRACTION * positive_count)
 
 
 def _compute_max_sum_length(inputs: Sequence[ClipInput], roster: Roster) -> float:
@@ -246,18 +242,18 @@ def _count_votes(inputs: Sequence[ClipInput], attacker_count: int) -> Doubles:
     return np.array([min(count, max_count) for count in counts], float)
 
 
-def _split_norms(measured: _Measurements, expected: _Expectations) -> tuple[Doubles, Doubles]:
+def _split_norms(measured: _Measurements, expected: Expectations) -> tuple[Doubles, Doubles]:
     """Return the label deviation in each input's direction, and the length that exceeds it."""
     parallel = measured.parallel
     deviations = (parallel < 0) * expected.surpluses + (parallel > 0) * expected.deficits
-    excesses = np.abs(parallel) - _PARALLEL_FACTOR * measured.unit * deviations
+    excesses = np.abs(parallel) - PARALLEL_FACTOR * measured.unit * deviations
     return deviations, _add_squares(measured.orthogonal, np.maximum(excesses, 0))
 
 
 def _compute_worker_medians(
     inputs: Sequence[ClipInput],
     measured: _Measurements,
-    expected: _Expectations,
+    expected: Expectations,
     votes: Doubles,
     losses: Doubles,
 ) -> WorkerMedians:
@@ -282,11 +278,11 @@ def _compute_worker_norm(norm: Norm, medians: WorkerMedians) -> float:
 
 
 def _score_norms(
-    measured: _Measurements, expected: _Expectations, radii: Doubles, context: RoundContext
+    measured: _Measurements, expected: Expectations, radii: Doubles, context: RoundContext
 ) -> Doubles:
     """Return each input's length as a multiple of the largest permitted one in its direction."""
     deviations, _ = _split_norms(measured, expected)
-    rate, spreads = context.settings.positive_rate, _ORTHOGONAL_FACTOR * expected.spreads
+    rate, spreads = compute_positive_rate(context), _ORTHOGONAL_FACTOR * expected.spreads
     if context.plan.position >= EARLY_ROUND_COUNT:
         unscaled = np.maximum(expected.surpluses, expected.deficits)
         excesses = np.square(expected.spreads) - np.square(_MAX_COMMON_SCALE * unscaled)
@@ -294,7 +290,7 @@ def _score_norms(
         spreads = np.minimum(spreads, _TRAINED_ORTHOGONAL_FACTOR * trained)
     scales = expected.scales / max(1.0, expected.scales.min() / _MAX_COMMON_SCALE)
     floors = _MIN_DEVIATION * rate * scales * np.sqrt(expected.weights)
-    parallel = np.maximum(_PARALLEL_FACTOR * deviations, _PARALLEL_FLOOR_FACTOR * floors)
+    parallel = np.maximum(PARALLEL_FACTOR * deviations, _PARALLEL_FLOOR_FACTOR * floors)
     orthogonal = np.maximum(spreads, _ORTHOGONAL_FACTOR * floors)
     return _add_squares(
         measured.parallel / _add_squares(radii, measured.unit * parallel),
@@ -304,7 +300,7 @@ def _score_norms(
 
 def _score_growths(
     measured: _Measurements,
-    expected: _Expectations,
+    expected: Expectations,
     medians: WorkerMedians,
     limits: Doubles,
     rate: float,
@@ -341,12 +337,12 @@ def _measure_inputs(
     context: RoundContext,
 ) -> tuple[AverageUpdate, _Measurements, _Measurements]:
     """Measure each input's next average with its whole push, and without it."""
-    settings, calibration = context.settings, context.clip_state.calibration
+    calibration = context.clip_state.calibration
     layout, folds = get_fold_layout(context), _fold_inputs(inputs, context)
     values, growths, min_energies, lengths = map(np.array, zip(*folds, strict=True))
     losses = np.minimum([item.loss for item in inputs], MAX_MEDIAN)
     pushes, averages = Folds(values, growths, min_energies), [item.average for item in inputs]
-    update = AverageUpdate(averages, pushes, weights, losses, _compute_min_rate(settings))
+    update = AverageUpdate(averages, pushes, weights, losses, _compute_min_rate(context))
     reference, count = np.zeros((1, layout.size), np.float32), len(inputs)
     if calibration:
         vector = Vector(calibration.share, calibration.shift)
@@ -365,7 +361,7 @@ def _measure_inputs(
     length = norm.compute_length(energies[-1])
     parallel = norm.add_bands(cross_products) * (1 / length if length else 0.0)
     orthogonal = np.sqrt(np.maximum(norm.add_bands(energies) - parallel * parallel, 0))
-    shared = lengths, length / (settings.positive_rate or 1.0), norm, median_energies
+    shared = lengths, length / (estimate_predicted_rate(context) or 1.0), norm, median_energies
     whole, decayed = (
         _Measurements(parallel[part], orthogonal[part], rows.growths[part], *shared)
         for part in (slice(count), slice(count, 2 * count))
@@ -384,7 +380,7 @@ def _fold_inputs(inputs: Sequence[ClipInput], context: RoundContext) -> list[Fol
 
 def _predict_norms(
     measured: _Measurements,
-    expected: _Expectations,
+    expected: Expectations,
     votes: Doubles,
     reports: Sequence[WorkerMedians | None],
 ) -> Doubles:
@@ -404,34 +400,3 @@ def _predict_norms(
             norm = expected.scales.min() * _compute_worker_norm(measured.norm, report)
             column.clip(norm * np.sqrt(sizes), norm * sizes, out=column)
     return compute_medians(predictions, votes)
-
-
-@lru_cache(4096)
-def _compute_expectation(
-    roster: Roster, group: _WorkerValues, job_allowances: _WorkerValues
-) -> tuple[float, ...]:
-    """Return one input's value of each field of `_Expectations`."""
-    indexes = [index for index, weight in group if weight]
-    members = [roster.members[index] for index in indexes]
-    weights = [weight for _, weight in group if weight] or [1.0]
-    allowances = [roster.membership.get_allowance(i, dict(job_allowances)) for i in indexes]
-    scales = [member.gradient_scale for member in members]
-    # The model predicts a rate between the job's, that of similar shards, and the shard's own.
-    ranges = [(member.label_deviation, member.residual_deviation, 0.0) for member in members]
-    lengths = [scale * max(map(abs, values)) for scale, values in zip(scales, ranges, strict=True)]
-    sums = [abs(math.fsum(values)) for values in zip(*ranges, strict=True)]
-    return (
-        math.fsum(weights),
-        max(weights) * math.sqrt(len(weights)),
-        _compute_rms(scales, weights),
-        _compute_rms(allowances, weights),
-        math.fsum(map(max, ranges)),
-        -math.fsum(map(min, ranges)),
-        max([*sums, math.sqrt(math.fsum(length * length for length in lengths))]),
-    )
-
-
-def _compute_rms(values: list[float], weights: list[float]) -> float:
-    """The bits of a weighted `statistics.fmean` depend on the version of Python."""
-    products = (x * x * weight for x, weight in zip(values or [1.0], weights, strict=True))
-    return math.sqrt(math.fsum(products) / math.fsum(weights))

@@ -33,7 +33,7 @@ def compute_contribution(
 ) -> tuple[Contribution, Lookahead | None]:
     limit, layout = context.settings.max_gradient_value, context.layout
     calibration = (
-        _compute_calibration(learner, task, context) if needs_calibration(context) else None
+        _compute_calibration(learner, task, index, context) if needs_calibration(context) else None
     )
     (gradient, magnitude), vector = _compute_gradient(learner, task, limit, _MAX_ATTEMPTS), None
     weight_factor = context.plan.weight_factors.get(index, 1.0)
@@ -67,7 +67,7 @@ def compute_contribution(
 
 
 def _compute_calibration(
-    learner: Learner, task: GradientTask, context: RoundContext
+    learner: Learner, task: GradientTask, index: int, context: RoundContext
 ) -> Calibration | None:
     task = GradientTask(
         task.step_index, 1, task.position, has_zero_labels=True, overrides=task.overrides
@@ -76,7 +76,7 @@ def _compute_calibration(
     with suppress(Exception):
         gradient, _ = _compute_gradient(learner, task, context.settings.max_gradient_value, 1)
         if gradient.values is not None:
-            return create_calibration(gradient, learner.get_parameters(), context)
+            return create_calibration(gradient, learner.get_parameters(), context, index)
     return None
 
 

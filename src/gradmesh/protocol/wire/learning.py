@@ -79,6 +79,9 @@ class Gradient:
         buffer_slices: The parts of the model that no optimizer trains, and that are no growth.
         has_expired_rows: Whether the shard has lost files since the previous cursor, so that
             earlier steps cannot be repeated.
+        predicted_rate: For a task with zero labels, the label rate for which the model's scores are
+            calibrated, or 0 if that is unknown.
+        positive_rate: For that task, the true mean label of `counted_row_count` recent rows.
     """
 
     values: FloatVector | None
@@ -94,6 +97,9 @@ class Gradient:
     buffer_slices: Sequence[slice] = ()
     tables: Sequence[TableRows] = ()
     lookahead: Lookahead | None = None
+    predicted_rate: float = 0.0
+    positive_rate: float = 0.0
+    counted_row_count: float = 0.0
 
 
 @dataclass(frozen=True, slots=True)

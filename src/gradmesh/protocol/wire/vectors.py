@@ -23,12 +23,13 @@ MAX_VECTOR_SHIFT = MAX_TOTAL_SHIFT + 12
 STRIPE_BYTES, VECTOR_STRIPE_BYTES = 2**22, 2**21
 _LONG_GAP = 255
 _MAX_PADDING_BYTES = 2**16
+MAX_RATE_FACTOR = 1024.0
 
 
 Shift = Annotated[int, Meta(ge=0, le=MAX_VECTOR_SHIFT)]
 
 
-class Calibration(Struct, frozen=True, array_like=True):
+class Calibration(Struct, frozen=True, array_like=True, omit_defaults=True):
     """What the clip needs to know about the model, as a mean over workers. No step uses it.
 
     Attributes:
@@ -38,13 +39,17 @@ class Calibration(Struct, frozen=True, array_like=True):
         model_share: The dense part of their parameters, then the frequent rows of each table. A
             large one is empty in a job's first rounds.
         medians: Those of their zero-label gradients, in an aggregator's sum.
+        predicted_rate: The median of their `Gradient.predicted_rate`.
+        rate_factor: The median ratio of their present label rates to those of their statistics.
     """
 
     weight: Quantity
     share: Buffer
     shift: Shift
     model_share: Buffer
-    medians: WorkerMedians | None = None
+    medians: WorkerMedians | None
+    predicted_rate: Annotated[float, Meta(ge=0, le=1)] = 0.0
+    rate_factor: Annotated[float, Meta(ge=1 / MAX_RATE_FACTOR, le=MAX_RATE_FACTOR)] = 1.0
 
 
 class Rows(Struct, frozen=True, array_like=True, dict=True):

@@ -1,0 +1,90 @@
+"""A hotspot's allowance follows the workers' labels, and not the scores that it can raise."""
+
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+
+from gradmesh.protocol import Gradient, Member, Membership, ProtocolSettings, Site
+from gradmesh.protocol.reduce.blocks import decode_mean, encode_vector
+from gradmesh.protocol.reduce.calibration import create_calibration, merge_calibrations
+from gradmesh.protocol.reduce.clipping import ClipInput, compute_clip
+from gradmesh.protocol.wire.vectors import Vector
+from tests.protocol.parents import create_context
+
+SIZE, WORKER_COUNT, ROW_COUNT = 64, 20, 10**7
+COMMON_RATE = 0.001
+ROW = np.ones(SIZE) / 8
+
+
+def create_job(hotspot_rate):
+    rates = np.array([hotspot_rate, *[COMMON_RATE] * (WORKER_COUNT - 1)])
+    members = [
+        Member(index, "a", label_deviation=rate - rates.mean(), positive_rate=rate)
+        for index, rate in enumerate(rates.tolist())
+    ]
+    settings = ProtocolSettings(rounds=1, positive_rate=float(rates.mean()))
+    return (Membership([Site("a", ("a",))], members, None), settings, SIZE), rates
+
+
+def calibrate_job(job, score, rates, previous=None, forged=None, has_scores=True):
+    """Every row has `score`. `forged` replaces the zero-label gradient of worker 0."""
+    context, pushes = create_context(*job, calibration=previous), []
+    for index, rate in enumerate(rates):
+        gradient = Gradient(
+            score * ROW if index or forged is None else forged,
+            0.0,
+            1,
+            predicted_rate=score * has_scores,
+            positive_rate=rate,
+            counted_row_count=ROW_COUNT,
+        )
+        calibration = create_calibration(gradient, np.zeros(SIZE), context, index)
+        vector = Vector(b"", calibration=calibration)
+        fields = {"votes": {}, "medians": None, "average": None}
+        pushes.append(SimpleNamespace(vector=vector, weights={index: 1.0}, **fields))
+    return merge_calibrations(pushes, context)
+
+
+def find_max_rate(job, calibration, score, rates):
+    """Return the highest label rate whose gradient the clip accepts from worker 0."""
+    noise = np.random.default_rng(0).normal(0, 1e-5, (WORKER_COUNT, SIZE))
+    vectors = np.outer([-100, *(score - rates[1:])], ROW) + noise
+    inputs = [ClipInput(encode_vector(v, 32), {i: 1.0}, 1.0) for i, v in enumerate(vectors)]
+    return (
+        score + 100 * compute_clip(inputs, create_context(*job, calibration=calibration)).factors[0]
+    )
+
+
+def find_worst_score(job, rates, has_scores):
+    """Return the score at which the other workers balance the largest push of worker 0."""
+    score = rates.mean()
+    for _ in range(40):
+        calibration = calibrate_job(job, score, rates, has_scores=has_scores)
+        score = (find_max_rate(job, calibration, score, rates) + rates[1:].sum()) / WORKER_COUNT
+    return score
+
+
+@pytest.mark.parametrize("hotspot_rate", [0.01, 0.05, 0.2])
+@pytest.mark.parametrize(("has_scores", "max_ratio"), [(True, 1.6), (False, 2.2)])
+def test_a_hotspot_cannot_enlarge_its_own_allowance(hotspot_rate, has_scores, max_ratio):
+    job, rates = create_job(hotspot_rate)
+    assert 1 < find_worst_score(job, rates, has_scores) / rates.mean() < max_ratio
+
+
+@pytest.mark.parametrize(("common_factor", "hotspot_factor"), [(5, 5), (0.1, 0.1), (0.1, 1)])
+def test_an_honest_hotspot_passes_after_the_label_rates_have_changed(common_factor, hotspot_factor):
+    job, rates = create_job(0.05)
+    rates *= [hotspot_factor, *[common_factor] * (WORKER_COUNT - 1)]
+    calibration = calibrate_job(job, rates.mean(), rates, calibrate_job(job, rates.mean(), rates))
+    assert calibration.rate_factor == pytest.approx(common_factor, rel=0.01)
+    assert 1 < find_max_rate(job, calibration, rates.mean(), rates) / rates[0] < 1.7
+
+
+def test_a_hotspot_cannot_lengthen_the_calibration_without_end():
+    job, rates = create_job(0.5)
+    calibration, score = calibrate_job(job, rates.mean(), rates), rates.mean()
+    for _ in range(12):
+        previous = decode_mean(Vector(calibration.share, calibration.shift), 1, SIZE, np.float32)
+        assert np.linalg.norm(previous) < 2 * score
+        calibration = calibrate_job(job, score, rates, calibration, -1000 * previous)
