@@ -6,6 +6,7 @@ import pyarrow.parquet as pq
 import pytest
 
 import gradmesh
+from gradmesh.cli.output import print_layout
 from gradmesh.provisioning.preflight import check_job
 from gradmesh.provisioning.profiles import describe_added_member
 from gradmesh.training.logistic import LogisticTrainer
@@ -70,3 +71,12 @@ def test_a_hotspot_that_negates_its_gradient_is_clipped(job_path):
     )
     weights = gradmesh.simulate_job(job_path, faults_path).audit.applied_weights
     assert weights[HOTSPOT] < 0.5 and min(weights[index] for index in range(5, 20)) > 0.98
+
+
+def test_check_names_the_shards_whose_limits_have_reached_the_ceiling(job_path, capsys):
+    layout = gradmesh.check_job(job_path)[1]
+    print_layout(layout, 20)
+    assert layout.capped_workers == (TINY,)
+    assert f"workers that the defense may clip: {TINY};" in capsys.readouterr().out
+    job_path.write_text(f"{job_path.read_text()}[influence]\nallowances = {{{TINY} = 3}}\n")
+    assert gradmesh.check_job(job_path)[1].capped_workers == ()

@@ -310,6 +310,12 @@ def print_layout(layout: "TreeLayout", worker_count: int) -> None:
     if layout.tolerated_absences:
         scope = "" if layout.critical_sites else ", or any one site"
         print(f"training continues without any {layout.tolerated_absences} of the workers{scope}")
+    if layout.capped_workers:
+        print(
+            f"workers that the defense may clip: {format_indexes(layout.capped_workers)}; their "
+            "shards are tiny, unlike the others, or have very heavy rows. Merge tiny shards, cap "
+            "the weights, or set influence.allowances for workers that you trust"
+        )
     if layout.tolerated_attackers:
         print(
             f"tolerated attackers: {layout.tolerated_attackers}; each entry needs the signatures "

@@ -16,6 +16,7 @@ from gradmesh.protocol.consensus.roster import (
     count_attackers,
     is_quorum_of,
 )
+from gradmesh.protocol.consensus.shard_profiles import list_capped_workers
 from gradmesh.protocol.node import Node
 from gradmesh.protocol.overlay.trees import TreePlan
 from gradmesh.protocol.progress.job_state import (
@@ -244,6 +245,7 @@ __all__ = [
     "is_job_over",
     "is_quorum_of",
     "judge_state",
+    "list_capped_workers",
     "list_checkpoint_statuses",
     "list_first_rounds",
     "list_indexes",

@@ -31,7 +31,14 @@ from gradmesh.data.statistics import (
 from gradmesh.errors import InputError, prefix_errors
 from gradmesh.job import Job, check_key_effects, load_job, parse_job
 from gradmesh.layout import ParameterLayout
-from gradmesh.protocol import MEMBERS_PER_ATTACKER, Member, Roster, Site, compute_digest
+from gradmesh.protocol import (
+    MEMBERS_PER_ATTACKER,
+    Member,
+    Roster,
+    Site,
+    compute_digest,
+    list_capped_workers,
+)
 from gradmesh.provisioning.factory_path import allow_factory_import
 from gradmesh.provisioning.manifest import Manifest
 from gradmesh.provisioning.profiles import add_profiles
@@ -172,7 +179,10 @@ def analyze_provisioned_layout(manifest: Manifest, shard_paths: Sequence[Path] =
     terms = list_typical_terms(roster)
     transfers = [list_transfers(roster, term, has_large_vectors=is_large) for term in terms]
     link = find_busiest_link(transfers, manifest, shard_paths) if any(transfers) else None
-    return replace(analyze_layout(roster, weights, has_large_vectors=is_large), busiest_link=link)
+    membership.objective_weights = manifest.compute_objective_weights()
+    capped_workers = tuple(list_capped_workers(membership, manifest.create_protocol_settings()))
+    layout = analyze_layout(roster, weights, has_large_vectors=is_large)
+    return replace(layout, busiest_link=link, capped_workers=capped_workers)
 
 
 def _create_manifest(

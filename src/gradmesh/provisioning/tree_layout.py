@@ -29,6 +29,7 @@ class TreeLayout(Struct, frozen=True, kw_only=True):
         critical_workers: The workers without any one of which the others cannot train.
         critical_sites: The same for whole sites.
         busiest_link: The ordered pair of sites with the most bytes in a round. None for one site.
+        capped_workers: Those whose shards are so unusual that the defence may clip them.
     """
 
     effective_node_count: float
@@ -43,6 +44,7 @@ class TreeLayout(Struct, frozen=True, kw_only=True):
     critical_workers: tuple[int, ...]
     critical_sites: tuple[str, ...]
     busiest_link: LinkTraffic | None = None
+    capped_workers: tuple[int, ...] = ()
 
 
 def compute_quorum_size(member_count: int) -> int:

@@ -19,6 +19,12 @@ from msgspec.structs import replace
 
 from gradmesh.kernels.folds import Doubles
 from gradmesh.protocol.consensus.roster import Roster
+from gradmesh.protocol.consensus.shard_profiles import (
+    MIN_POSITIVE_COUNT,
+    compute_max_row_weight,
+    compute_min_push_weight,
+    count_rows,
+)
 from gradmesh.protocol.reduce.averages import AverageUpdate
 from gradmesh.protocol.reduce.blocks import decode_mean
 from gradmesh.protocol.reduce.context import RoundContext
@@ -41,7 +47,6 @@ from gradmesh.protocol.reduce.metric import (
 )
 from gradmesh.protocol.wire.medians import MAX_MEDIAN, MAX_RADIUS_FACTOR, WorkerMedians
 from gradmesh.protocol.wire.pushes import Average, Push
-from gradmesh.protocol.wire.settings import ProtocolSettings
 from gradmesh.protocol.wire.vectors import Vector
 
 # As `PARALLEL_FACTOR`, but across the zero-label gradient. A shard's frauds differ from the job's.
@@ -63,13 +68,10 @@ _GROWTH_SCALE_FRACTION = 0.3
 # A model that fits well has little curvature along itself, so shrinking it harms most. An honest
 # shard shrinks it by at most about its own loss.
 _SHRINKAGE_FACTOR = 5
-# The median average must have several positive rows, or it does not predict the length of the rest.
-_MIN_POSITIVE_COUNT = 16
-# Until it has, one such row may be this many times as long as the mean one, and it or its absence
-# may add this growth. With 4 and 32, an attack exceeded the bound. journal/rare-positives.md
+# Until an average spans several positive rows, one may be this many times as long as the mean one,
+# and it or its absence may add this growth.
+# With 4 and 32, an attack exceeded the bound. journal/rare-positives.md
 _ROW_LENGTH_FACTOR, _ROW_GROWTH = 3.5, 16
-# With row weights, it may outweigh all that a typical worker has in an average by this factor.
-_MAX_ROW_FRACTION = 1.7
 # The limits are at least this multiple of what the worker at a high rank needs. A loss spike
 # decays over about ten rounds. journal/oscillation-clipped-honest-sites.md
 _RANK_MARGIN, _RADIUS_FACTOR_DECAY = 2, 0.9
@@ -155,8 +157,9 @@ def compute_clip(
     reports = [job_medians or item.medians for item in inputs]
     usual_radii = limits * _predict_norms(measured, expected, votes, reports) + _TINY
     (push_weight,) = compute_medians(update.rates[None], votes)
-    row_weights = np.minimum(expected.row_weights, _compute_max_row_weight(context))
-    row_weights *= push_weight * expected.worker_weights / _count_rows(settings)
+    max_row_weight = compute_max_row_weight(settings, rate, get_job_profile(context))
+    row_weights = np.minimum(expected.row_weights, max_row_weight)
+    row_weights *= push_weight * expected.worker_weights / count_rows(settings)
     radii = np.maximum(usual_radii, _ROW_LENGTH_FACTOR * measured.unit * row_weights)
 
     def compute_scores(rows: _Measurements, radius_factor: float) -> Doubles:
@@ -200,25 +203,6 @@ def _compute_radius_factor(
     previous = context.clip_state.medians
     decayed = 1 + _RADIUS_FACTOR_DECAY * (previous.radius_factor - 1) if previous else 1.0
     return min(MAX_RADIUS_FACTOR, max([decayed, *sorted(factors, reverse=True)[rank : rank + 1]]))
-
-
-def _count_rows(settings: ProtocolSettings) -> float:
-    return settings.batch_size * settings.local_steps or math.inf
-
-
-def _compute_min_rate(context: RoundContext) -> float:
-    """Return the weight of a push in a full average."""
-    settings, row_weight = context.settings, get_job_profile(context).row_weight
-    positive_count = (compute_positive_rate(context) or 1.0) * _count_rows(settings) / row_weight
-    return min(1 - settings.tracking.smoothing, positive_count / _MIN_POSITIVE_COUNT)
-
-
-def _compute_max_row_weight(context: RoundContext) -> float:
-    """Return the ceiling on the weight of the one positive row that each average admits."""
-    settings = context.settings
-    round_count = min(settings.network.reroute_rounds, 1 / _compute_min_rate(context))
-    positive_count = (compute_positive_rate(context) or 1.0) * _count_rows(settings) * round_count
-    return max(1.0, _MAX_ROW_FRACTION * positive_count)
 
 
 def _compute_max_sum_length(inputs: Sequence[ClipInput], roster: Roster) -> float:
@@ -287,7 +271,9 @@ def _score_norms(
         unscaled = np.maximum(expected.surpluses, expected.deficits)
         excesses = np.square(expected.spreads) - np.square(_MAX_COMMON_SCALE * unscaled)
         trained = np.sqrt(np.maximum(excesses, np.square(unscaled)))
-        spreads = np.minimum(spreads, _TRAINED_ORTHOGONAL_FACTOR * trained)
+        spreads = np.minimum(
+            spreads, _TRAINED_ORTHOGONAL_FACTOR * trained * expected.capped_fractions
+        )
     scales = expected.scales / max(1.0, expected.scales.min() / _MAX_COMMON_SCALE)
     floors = _MIN_DEVIATION * rate * scales * np.sqrt(expected.weights)
     parallel = np.maximum(PARALLEL_FACTOR * deviations, _PARALLEL_FLOOR_FACTOR * floors)
@@ -320,7 +306,7 @@ def _score_growths(
     )
     loss_limits = np.where(measured.growths > 0, growth_limit, _SHRINKAGE_FACTOR * loss)
     max_growths: Doubles = limits * growth * weights + loss_limits * loss_weights
-    max_growths += _ROW_GROWTH * np.maximum(row_weights - rate * weights / _MIN_POSITIVE_COUNT, 0)
+    max_growths += _ROW_GROWTH * np.maximum(row_weights - rate * weights / MIN_POSITIVE_COUNT, 0)
     return np.abs(measured.growths) / (max_growths + _TINY)
 
 
@@ -342,7 +328,9 @@ def _measure_inputs(
     values, growths, min_energies, lengths = map(np.array, zip(*folds, strict=True))
     losses = np.minimum([item.loss for item in inputs], MAX_MEDIAN)
     pushes, averages = Folds(values, growths, min_energies), [item.average for item in inputs]
-    update = AverageUpdate(averages, pushes, weights, losses, _compute_min_rate(context))
+    rate, profile = compute_positive_rate(context), get_job_profile(context)
+    min_rate = compute_min_push_weight(context.settings, rate, profile)
+    update = AverageUpdate(averages, pushes, weights, losses, min_rate)
     reference, count = np.zeros((1, layout.size), np.float32), len(inputs)
     if calibration:
         vector = Vector(calibration.share, calibration.shift)

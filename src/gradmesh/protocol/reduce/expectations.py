@@ -29,6 +29,7 @@ class Expectations(NamedTuple):
     Attributes:
         worker_weights: The largest weight of one, times the root of their number.
         row_weights: The largest `max_row_weight` of one.
+        capped_fractions: Their mean `capped_fraction`, weighted by their label deviations.
         surpluses: The sum of their positive label deviations. `deficits` has the negative ones.
         spreads: The length of the sum of their label deviations, if each has its own direction.
     """
@@ -38,6 +39,7 @@ class Expectations(NamedTuple):
     row_weights: Doubles
     scales: Doubles
     allowances: Doubles
+    capped_fractions: Doubles
     surpluses: Doubles
     deficits: Doubles
     spreads: Doubles
@@ -127,15 +129,18 @@ def _compute_expectation(
     ranges = [(shard.label_deviation, shard.residual_deviation, 0.0) for shard in shards]
     lengths = [scale * max(map(abs, values)) for scale, values in zip(scales, ranges, strict=True)]
     sums = [abs(math.fsum(values)) for values in zip(*ranges, strict=True)]
+    length = math.fsum(lengths)
+    capped_length = math.fsum(x * s.capped_fraction for x, s in zip(lengths, shards, strict=True))
     return (
         math.fsum(weights),
         max(weights) * math.sqrt(len(weights)),
         max((roster.members[index].max_row_weight for index in indexes), default=1.0),
         _compute_rms(scales, weights),
         _compute_rms(allowances, weights),
+        capped_length / length if length else 1.0,
         math.fsum(map(max, ranges)),
         -math.fsum(map(min, ranges)),
-        max([*sums, math.sqrt(math.fsum(length * length for length in lengths))]),
+        max([*sums, math.sqrt(math.fsum(x * x for x in lengths))]),
     )
 
 

@@ -1,0 +1,61 @@
+"""Whole jobs in which the statistics give the last worker a wide limit, or are outdated."""
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from gradmesh.provisioning.preflight import check_job
+from gradmesh.simulation import job_simulation
+
+LAST, ROW_COUNT = 19, 8000
+
+
+def write_rows(path, row_count, rate, seed, new_key_fraction=0.0, negative_weight=1):
+    generator = np.random.default_rng(seed)
+    labels, keys = generator.random(row_count) < rate, generator.integers(40, size=row_count)
+    keys[generator.random(row_count) < new_key_fraction] = 40
+    columns = {name: generator.normal(0.7 * labels) for name in "abcd"}
+    columns |= {"key": np.char.add("k", keys.astype(str)), "label": labels}
+    table = pa.table(columns | {"weight": np.where(labels, 1.0, negative_weight)})
+    pq.write_table(table.filter(labels | (np.arange(row_count) % negative_weight == 0)), path)
+
+
+def write_job(directory, rate, last_rate, last_row_count=ROW_COUNT, **options):
+    for index in range(LAST):
+        write_rows(directory / f"shard-{index}.parquet", ROW_COUNT, rate, index)
+    write_rows(directory / f"shard-{LAST}.parquet", last_row_count, last_rate, LAST, **options)
+    write_rows(directory / "holdout.parquet", 100_000, rate, 99)
+    (path := directory / "job.toml").write_text(
+        '[data]\nshards = "shard-*"\nholdout = "holdout.parquet"\nweight_column = "weight"\n'
+        "[training]\nrounds = 130\n"
+    )
+    return path
+
+
+@pytest.mark.parametrize(
+    ("options", "attack"),
+    [
+        ({"rate": 0.003, "last_rate": 0.2}, "gradient_scale"),
+        ({"rate": 0.01, "last_rate": 0.01, "last_row_count": 60}, "label_flip"),
+        ({"rate": 0.01, "last_rate": 0.01, "negative_weight": 40}, "label_flip"),
+    ],
+    ids=["hotspot", "tiny", "sampled"],
+)
+def test_an_attack_on_an_unusual_shard_stays_within_the_bound(tmp_path, options, attack):
+    job_path, faults_path = write_job(tmp_path, **options), tmp_path / "faults.toml"
+    faults_path.write_text(f'faults = [{{ workers = [{LAST}], kind = "{attack}", scale = 10 }}]')
+    reference, report = (job_simulation.simulate_job(job_path, x) for x in (None, faults_path))
+    rate = (LAST * options["rate"] + options["last_rate"]) / 20
+    constant_loss = -rate * np.log(rate) - (1 - rate) * np.log1p(-rate)
+    assert report.metrics.log_loss - reference.metrics.log_loss < 0.2 * constant_loss
+    assert report.audit.clipped_workers == (LAST,)
+
+
+def test_a_key_that_is_new_since_provisioning_gets_nobody_clipped(tmp_path, monkeypatch):
+    job_path = write_job(tmp_path, 0.03, 0.03)
+    job_path.write_text(f"{job_path.read_text()}[model]\nl2 = 1e-6\n")
+    plan = check_job(job_path)
+    monkeypatch.setattr(job_simulation, "check_job", lambda _: plan)
+    write_rows(tmp_path / f"shard-{LAST}.parquet", ROW_COUNT, 0.03, LAST, new_key_fraction=1.0)
+    assert job_simulation.simulate_job(job_path).audit.clipped_workers == ()
