@@ -125,6 +125,22 @@ def test_default_optimizer_gives_the_values_of_the_numpy_trainer(optimizer, is_s
     assert (gradient.weight, gradient.next_step_index) == (1.5, 7)
 
 
+def test_a_hook_on_a_large_table_gets_a_dense_gradient():
+    def train_model(has_hook):
+        def create_module():
+            module = Logistic()
+            module.table = nn.Embedding(2**19, 1)
+            if has_hook:
+                module.table.weight.register_hook(lambda gradient: gradient.clamp(-9, 9))
+            return module
+
+        trainer = TorchTrainer(ModelConfig(l2=0.0), create_module)
+        assert trainer.layout.sparse_names
+        return run_rounds(trainer, SOURCES, TrainingConfig(rounds=3))
+
+    np.testing.assert_allclose(train_model(True), train_model(False), atol=1e-6)
+
+
 def test_gradient_with_dropout_depends_only_on_the_task(device):
     trainer = models.create_trainer(ModelConfig(l2=0.1), ENCODING, device)
     model = trainer.create_parameters(0)

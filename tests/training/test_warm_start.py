@@ -30,6 +30,14 @@ class Crossed(LogisticTrainer):
         crosses = batch.categorical.sum(axis=1, keepdims=True) % 7
         return super().predict(parameters, Batch(batch.numeric, crosses, batch.labels))
 
+class Shifted(LogisticTrainer):
+    def __init__(self, config, encoding):
+        super().__init__(config, encoding)
+        self.rate = encoding.positive_rate
+
+    def predict(self, parameters, batch):
+        return super().predict(parameters, batch) * self.rate
+
 class FixedSeed(LogisticTrainer):
     def create_parameters(self, seed):
         return np.random.default_rng(0).random(self.layout.parameter_count, np.float32)
@@ -227,6 +235,15 @@ def test_the_kit_of_an_added_worker_has_the_initial_parameters(workspace):
 
     np.testing.assert_array_equal(create_initial_model(kit, None), expected)
     assert len(list_shards()) == 2
+
+
+def test_a_model_whose_scores_depend_on_the_label_rate_is_refused(workspace):
+    write_job(model := 'factory = "factories:Shifted"')
+    save_random_model()
+    write_job(f"{model}\n{INITIAL}", [20, 21, 23, 25])
+
+    with pytest.raises(gradmesh.InputError, match=r"differently with this job's encoding\.pos"):
+        check_job(Path("job.toml"))
 
 
 def test_a_model_that_hashes_bucket_indices_keeps_its_encoding(workspace, caplog):

@@ -59,11 +59,18 @@ def transfer_parameters(
     problem = f"the tensors of {config.factory} cannot be extended without changing its scores"
     if added_names := names - old_names:
         raise InputError(f"{problem}; add the new columns {sorted(added_names)} to data.ignore")
-    _logger.warning("%s, so new keys get no buckets of their own", problem)
     statistics = ("label", "positive_rate", "effective_row_count")
-    return replace(
-        saved.encoding, **{k: getattr(encoding, k) for k in statistics}
-    ), saved.parameters
+    encoding = replace(saved.encoding, **{k: getattr(encoding, k) for k in statistics})
+    trainer = create_trainer(config, encoding)
+    has_old_layout = trainer.layout.tensors == saved.trainer.layout.tensors
+    if not (has_old_layout and _has_old_scores(saved, trainer, saved.parameters, encoding)):
+        raise InputError(
+            f"{config.factory} scores the old parameters differently with this job's "
+            "encoding.positive_rate or encoding.effective_row_count; keep what the model derives "
+            "from them in a parameter or a buffer, or remove model.initial"
+        )
+    _logger.warning("%s, so new keys get no buckets of their own", problem)
+    return encoding, saved.parameters
 
 
 def _transfer_built_in_model(

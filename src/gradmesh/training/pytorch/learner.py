@@ -37,10 +37,11 @@ class BuiltInReplica(Replica):
         flat_module.bind_vector(self.optimizer.get_parameters())
         for name in layout.sparse_names:
             embedding = tables[module.get_parameter(name)]
-            # The backward pass then fills no whole table. These two options lack that variant.
-            embedding.sparse = (
-                not embedding.scale_grad_by_freq and getattr(embedding, "mode", "") != "max"
-            )
+            # The backward pass then fills no whole table. These two options lack that variant, and
+            # the module's own hooks expect the layout that it has chosen.
+            weight, mode = embedding.weight, getattr(embedding, "mode", "")
+            if not (weight._backward_hooks or weight._post_accumulate_grad_hooks):
+                embedding.sparse = not embedding.scale_grad_by_freq and mode != "max"
         super().__init__(flat_module, (), (), config.rounds)
 
     def get_parameters(self) -> FloatVector:
