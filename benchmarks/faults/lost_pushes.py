@@ -154,7 +154,7 @@ def run_variant(worker_count, round_count, name):
         model = worker.learner.get_parameters()
         errors.append(np.linalg.norm(model - optimum) / np.linalg.norm(optimum))
     lost_count = node_type.push_counts["sent"] - node_type.push_counts["received"]
-    return errors, lost_count / simulator.queue.now, simulator.audit().passed
+    return errors, lost_count / simulator.queue.now, not simulator.audit().violations
 
 
 def save_plot(path, worker_count, results):

@@ -72,12 +72,13 @@ def test_commands_read_a_stopped_run_without_changing_it(workspace, release, nam
     for worker in status.workers:
         stored_round = progresses[Path(f"run/workers/{worker.index}")]["round"]
         assert (worker.round, worker.state) == (stored_round, "stopped")
-    assert (audit.verdict, audit.relative_error) == ("passed", None)
+    assert audit.verdict == ("incomplete" if name == "amended_run" else "passed")
+    assert audit.relative_error is None
     assert audit.has_unverified_weights
     metadata = workspace.read_metadata("model.safetensors")
     assert int(metadata["round"]) >= np.median([worker.round for worker in status.workers])
     # `amended_run` has removed worker 0 and added worker 4.
-    assert metadata["is_final"] == "false"
+    assert (metadata["is_final"], metadata["audit"]) == ("false", audit.verdict)
     assert metadata["missing_workers"] == ("[4]" if name == "amended_run" else "[]")
     assert list(json.loads(metadata["removed_workers"])) == (["0"] if name == "amended_run" else [])
     assert read_files("run") == logs

@@ -15,6 +15,7 @@ from gradmesh.client.stop import send_signal
 from gradmesh.launcher import run_setup
 from gradmesh.provisioning import kit, provision
 from gradmesh.storage.files import write_atomically
+from tests.worker.test_run_commands import check_offline_audit
 from tests.workspace import ENDLESS_ROUNDS, HOLD_SECONDS, TRAIN, wait_until
 
 
@@ -59,8 +60,7 @@ def test_random_kills_end_with_an_exact_audit_and_no_round_going_back(workspace,
         launcher.wait()
         if victim == "everything":
             workspace.kill_everything()
-            audit = workspace.run_json("audit", "run")
-            assert (audit["mode"], audit["relative_error"]) == ("offline", 0)
+            check_offline_audit()
         watcher.check_workers()
         launcher = workspace.start(*TRAIN, "--json")
     report = json.loads(workspace.finish(launcher))
