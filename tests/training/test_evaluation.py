@@ -168,6 +168,8 @@ def test_merged_pools_report_ranges_that_contain_the_exact_metrics(
     for expected, actual in pairs:
         for name, (low, high) in actual.ranges.items():
             assert low <= getattr(expected, name) <= high, name
+            estimate = getattr(actual, name)
+            assert estimate is None or estimate == pytest.approx(getattr(expected, name), rel=0.05)
     low, high = merged.ranges["average_precision"]
     assert high - low < max_width
     output = CliRunner().invoke(app, ["merge-histograms", *map(str, histogram_paths)]).stdout

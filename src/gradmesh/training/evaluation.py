@@ -36,10 +36,14 @@ from gradmesh.training.scoring import check_output_path, predict_batch
 # A histogram takes up to 2.4 MB, and a column with more values may identify people.
 MAX_GROUP_COUNT = 256
 MISSING_GROUP_NAME = "(missing)"
+_MAX_ESTIMATE_ERROR = 0.05
 
 
 class GroupEvaluation(Metrics, frozen=True, kw_only=True):
-    """If bins were pooled, a ranking metric is an estimate, and `ranges` has its two limits."""
+    """If bins were pooled, `ranges` has the limits of each ranking metric.
+
+    The metric itself is then None, unless an estimate is within 5% of both limits.
+    """
 
     calibration: list[CalibrationBin]
     ranges: dict[str, tuple[float, float]] = msgspec.field(default_factory=dict)
@@ -168,6 +172,9 @@ def _evaluate_records(records: Sequence[HistogramRecord]) -> GroupEvaluation:
     histogram = merge_records(map(spread_pools, records))
     metrics = asdict(histogram.compute_metrics())
     calibration, ranges = histogram.compute_calibration(), compute_ranking_ranges(records)
+    for name, (low, high) in ranges.items():
+        if max(metrics[name] - low, high - metrics[name]) > _MAX_ESTIMATE_ERROR * low:
+            metrics[name] = None
     return GroupEvaluation(**metrics, calibration=calibration, ranges=ranges)
 
 
