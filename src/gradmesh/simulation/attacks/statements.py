@@ -5,6 +5,7 @@ from typing import Any
 from msgspec.structs import replace
 
 from gradmesh.protocol import Entry, Header, RoundSum, encode_mask
+from gradmesh.protocol.progress.transitions import advance_ledger
 from gradmesh.protocol.wire import messages
 from gradmesh.protocol.wire.entries import RULES_VERSION
 from gradmesh.protocol.wire.messages import Message, PeerState
@@ -82,10 +83,13 @@ def _forge_chain(attacker: Attacker, attack: faults.Attack, count: int) -> tuple
     """Return entries of the attacker's next term, which has not begun."""
     term, parent, entries = attacker.find_term([attacker.node.index]), attacker.context.head, []
     mask = encode_mask(attacker.context.roster.mask)
-    plan = attacker.context.plan.create_summary(parent.index)
+    node = attacker.node
+    ledger = node.state.ledger
     for next_term in [None] * (count - 1) + [term + 1]:
         header = Header(term, parent, mask, round_sum=RoundSum(mask, 1.0), next_term=next_term)
+        plan = ledger.plan.create_summary(parent.index)
         header = replace(header, plan=plan, rules_version=RULES_VERSION)
+        ledger = advance_ledger(ledger, header, node.settings, node.membership).ledger
         entry = Entry(sign_false_header(attacker, header))
         entries.append(replace_total(attacker, entry, attack.scale * attacker.model))
         parent = entries[-1].id
