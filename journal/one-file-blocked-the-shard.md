@@ -9,6 +9,7 @@ Independent tests of the connectors, and a search of public bug reports, found t
 | A link without a target | The listing took it for a directory | It is reported, and the other files are used. `check` still refuses it |
 | Pending rows without a weight | The scanner parsed all rows, and `check` only those in the window | Under `label_delay`, a missing weight is a missing label, and both columns may be absent. All three readers drop the rows outside the window before they parse the rest |
 | An archived partition before the window | Its footer was read for its times | An unreadable file is skipped if its partition precedes the window |
+| An unreadable subdirectory, one with a failed Spark job, or a missing file of a table at a first start (found by searching for the same mistake) | The listing raised for the whole shard | A worker omits and reports that part. A scan still fails if the part has accepted files, so that they stay in use |
 | A new delay after `set` | The scanner kept the first one | Each scan has the present window, and validates rejected files again once that changes |
 
 The class is a file that passes the scanner and fails the sampler. So an error of the sampler that names a file now rejects that file, whatever the scanner found.

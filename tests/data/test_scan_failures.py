@@ -1,5 +1,6 @@
 """No failure ends the scans or goes unreported, and no invalid file blocks the other files."""
 
+import errno
 import gc
 import os
 import socket
@@ -33,6 +34,8 @@ from tests.data.test_time_window import (
 from tests.workspace import wait_until
 
 open_shard = test_time_window.open_shard
+
+JOB_ID = "aaaaaaaa-1111-2222-3333-444444444444"
 
 
 @pytest.fixture
@@ -126,6 +129,33 @@ def test_link_without_a_target_is_reported_and_blocks_nothing(worker):
         (worker.state / "shard-files.json").unlink()
     with pytest.raises(InputError, match=r"link\.csv: the file is missing"):
         read_column(worker.path, "row")
+
+
+@pytest.mark.parametrize("fault", ["permission", "spark"])
+def test_subdirectory_that_cannot_be_listed_blocks_only_if_it_is_in_use(worker, monkeypatch, fault):
+    def scan_or_fail(path, scan_directory=os.scandir):
+        if path in denied_paths:
+            raise PermissionError(errno.EACCES, "Permission denied", str(path))
+        return scan_directory(path)
+
+    def add_fault(name):
+        if fault == "permission":
+            denied_paths.append(worker.path / name)
+        else:
+            (worker.path / name / "_temporary").mkdir()
+
+    denied_paths = []
+    monkeypatch.setattr(os, "scandir", scan_or_fail)
+    for name, start in (("good", 10), ("bad", 20)):
+        (worker.path / name).mkdir()
+        worker.append_bytes(f"{name}/part-0-{JOB_ID}.csv", HEADER + format_rows(start, start + 10))
+    add_fault("bad")
+    assert worker.read_rows(scan_count=2) == list(range(20))
+    worker.assert_restart_rejects(f"{worker.path}/bad", range(20))
+    add_fault("good")
+    assert worker.read_rows(scan_count=2) == list(range(20))
+    assert f"{worker.path}/good" in worker.shard.rejected_files[0]
+    assert worker.restart_shard() == list(range(10)) and len(worker.shard.rejected_files) == 2
 
 
 def test_history_and_memory_do_not_grow_with_the_number_of_changes(worker):

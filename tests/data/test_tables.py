@@ -352,6 +352,18 @@ def test_restart_keeps_the_version_before_a_rejected_one(root, worker, file_coun
     assert worker.read_epoch() == [*range(20, 20 * file_count), *range(100, 120)]
 
 
+def test_first_start_reports_a_missing_file_and_uses_the_others(root, worker):
+    write_deltalake(root, create_rows(0, 20))
+    (path,) = root.glob("*.parquet")
+    write_deltalake(root, create_rows(20, 40), mode="append")
+    path.unlink()
+    worker.restart_shard()
+    for _ in range(3):
+        (message,) = worker.shard.rejected_files
+        assert "but it is missing" in message and worker.read_epoch() == list(range(20, 40))
+        worker.shard.scan_directory()
+
+
 def test_restart_repeats_the_deletions_of_the_recorded_version(root, worker):
     append_row_groups(root, 0, 100)
     writers.delete_delta_rows(root, range(20))

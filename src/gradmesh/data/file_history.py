@@ -1,20 +1,22 @@
 """The durable record of which files a directory shard consists of at each step."""
 
 import math
+import os
 from collections import defaultdict
 from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
-from typing import Literal
+from typing import Literal, NamedTuple
 
 import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
 from gradmesh.data.data_file import DataFile
-from gradmesh.data.shards import list_data_files
+from gradmesh.data.shards import ListingErrors, list_data_files
 from gradmesh.data.tables.snapshot import TableEntry
-from gradmesh.errors import GradmeshError, InputError, ReadError
+from gradmesh.errors import GradmeshError, ReadError
+from gradmesh.objects import find_object
 from gradmesh.paths import read_file, suppress_absence
 from gradmesh.storage.files import write_atomically
 
@@ -66,24 +68,38 @@ class _HistoryFile(Struct, kw_only=True):
     tables: list[_Table] = []
 
 
-def list_file_versions(
-    shard: Path, visit_file: Callable[[DataFile, bool], None] = lambda *_: None
-) -> FileListing:
-    """Return the current files of the directory `shard`.
+class ShardListing(NamedTuple):
+    """The files of a shard that exist, and a message for each part that is omitted.
 
-    Args:
-        visit_file: Called with each listed file, and whether it exists.
+    Attributes:
+        unknown_parts: By the common start of their names, the files that may exist or reappear.
+        dangling_links: They count as deleted files.
     """
-    listing = {}
-    for file in list_data_files(shard):
+
+    files: FileListing
+    unknown_parts: dict[str, str]
+    dangling_links: list[str]
+
+
+def list_file_versions(shard: Path, poll: Callable[[], None] = lambda: None) -> ShardListing:
+    """Return the current files of the directory `shard`. `poll` is called for each one."""
+    listing, errors = ShardListing({}, {}, []), ListingErrors()
+    for file in list_data_files(shard, errors):
+        poll()
         if version := read_file_version(file):
-            listing[version] = replace(file, byte_count=version.size)
+            listing.files[version] = replace(file, byte_count=version.size)
         elif file.table_entry:
-            raise InputError(
+            listing.unknown_parts[""] = (
                 f"{file}: the table's log lists this file, but it is missing; copy the whole "
                 "table again"
             )
-        visit_file(file, version is not None)
+        elif os.path.islink(file.path):
+            listing.dangling_links.append(
+                f"{file}: the target of the link is missing; restore it, or delete the link"
+            )
+    for path, error in errors.items():
+        name = "/".join(path.parts[len((find_object(shard) or shard).parts) :])
+        listing.unknown_parts[f"{name}/"] = str(error)
     return listing
 
 
@@ -102,14 +118,14 @@ def read_file_version(file: DataFile) -> FileVersion | None:
 class FileHistory:
     """A change is durable before a step uses it, so a restart repeats the same file sets.
 
-    Args:
+    Attributes:
         replay_step_count: The history is exact from this many steps before its latest change on.
             Earlier changes are merged into the first one.
     """
 
     def __init__(self, path: Path, replay_step_count: int = 0) -> None:
         self._path = path
-        self._replay_step_count = replay_step_count
+        self.replay_step_count = replay_step_count
         self._stored = _HistoryFile(changes=[])
         # A damaged history counts as a lost one, so the worker uses all current files.
         with suppress(FileNotFoundError, ValueError):
@@ -175,7 +191,7 @@ class FileHistory:
         digests = {version.name: tail_digests.get(version, 0) for version in added}
         extended = frozenset(version.name for version in removed & prefixes)
         changes = [change for change in self._stored.changes if change.step_index < step_index]
-        first_step_index = step_index - self._replay_step_count
+        first_step_index = step_index - self.replay_step_count
         old_count = sum(change.step_index < first_step_index for change in changes)
         if (count := min(old_count, len(changes) - _MIN_RETAINED_CHANGE_COUNT)) > 1:
             changes[:count] = [_merge_changes(changes[:count])]

@@ -2,7 +2,6 @@
 
 import copy
 import math
-import os
 import re
 from collections import defaultdict
 from collections.abc import Callable, Iterator
@@ -80,7 +79,7 @@ class FileScanner:
         self._verdicts: dict[FileVersion, InputError | None] = {}
         # The rejected versions that are validated again, because the window has changed.
         self._outdated_verdicts: set[FileVersion] = set()
-        self._dangling_links: dict[str, str] = {}
+        self._listing_problems: list[str] = []
         self._identities: dict[FileVersion, _Identity] = {}
         # By file name: the number of consecutive scans that found a rewrite still changing.
         self._rewrite_scan_counts: dict[str, int] = {}
@@ -91,21 +90,23 @@ class FileScanner:
             self._reader, self._window_start = self._reader._replace(config=config), start
             self._outdated_verdicts = {v for v, error in self._verdicts.copy().items() if error}
 
-    def list_files(self, accepted_files: FileSet = frozenset()) -> FileListing:
-        """Return the current files, valid or not."""
-        links = {}
+    def list_files(
+        self, accepted_files: FileSet = frozenset(), *, is_scan: bool = False
+    ) -> FileListing:
+        """Return the current files, valid or not.
 
-        def visit_file(file: DataFile, exists: bool) -> None:
-            self._check_cancellation()
-            if not exists and os.path.islink(file.path):
-                links[file.name] = message = (
-                    f"{file}: the target of the link is missing; restore it, or delete the link"
-                )
-                if file.name not in self._dangling_links:
-                    self._report_rejection(f"{message}.")
-
-        files = list_file_versions(self._shard, visit_file)
-        self._dangling_links = links
+        Args:
+            is_scan: Raise InputError if a part of the shard is unknown and has `accepted_files`.
+        """
+        files, unknown_parts, links = list_file_versions(self._shard, self._check_cancellation)
+        for prefix, message in unknown_parts.items():
+            is_in_use = is_scan and any(v.name.startswith(prefix) for v in accepted_files)
+            if is_in_use or not files:
+                raise InputError(message)
+        problems = [*unknown_parts.values(), *links]
+        for message in sorted(set(problems).difference(self._listing_problems)):
+            self._report_rejection(f"{message}.")
+        self._listing_problems = problems
         self._update_identities(accepted_files, files)
         return files
 
@@ -115,7 +116,7 @@ class FileScanner:
         Raises:
             InputError: Loading the change would lose the rows of an overwritten file.
         """
-        files = self.list_files(accepted_files)
+        files = self.list_files(accepted_files, is_scan=True)
         # `restore_files` may replace the attribute on another thread.
         identities = defaultdict(lambda: _Identity(0, 0), self._identities)
         was_delayed, self.is_delayed = self.is_delayed, False
@@ -204,7 +205,7 @@ class FileScanner:
 
     def find_files(self, versions: FileSet, tail_digests: TailDigests) -> FileListing:
         """Return those of `versions` that the shard still has, possibly as a prefix of a file."""
-        return self._match_files(list_file_versions(self._shard), versions, tail_digests)
+        return self._match_files(list_file_versions(self._shard).files, versions, tail_digests)
 
     def find_prefixes(self, files: FileListing, tail_digests: TailDigests) -> FileSet:
         """Return the keys of `tail_digests` that the file of the same name still begins with."""
@@ -215,7 +216,7 @@ class FileScanner:
             if (new := versions.get(old.name))
             and old not in files
             and (new.size >= old.size and new.table_digest == old.table_digest)
-            and _begins_with(files[new], old.size, _Identity(0, digest))
+            and _read_identity(files[new].path, old.size).tail_digest == digest
         )
 
     def restore_files(
@@ -318,7 +319,7 @@ class FileScanner:
     def list_rejections(self) -> list[str]:
         """Return the message for each invalid file of the latest listing."""
         messages = [str(error) for error in self._verdicts.copy().values() if error]
-        return sorted([*messages, *self._dangling_links.values()])
+        return sorted([*messages, *self._listing_problems])
 
     def _update_identities(self, accepted_files: FileSet, files: FileListing) -> None:
         identities = {}

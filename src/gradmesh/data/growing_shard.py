@@ -49,7 +49,7 @@ SourceType = TypeVar("SourceType")
 def has_trained_file(path: Path, state_directory: Path) -> bool:
     """Return whether `path` has an unchanged file of the latest set in `state_directory`."""
     files = FileHistory(state_directory / _HISTORY_FILE_NAME).get_files()
-    return is_directory(path) and not files.isdisjoint(list_file_versions(path))
+    return is_directory(path) and not files.isdisjoint(list_file_versions(path).files)
 
 
 @dataclass(frozen=True, eq=False)
@@ -103,7 +103,6 @@ class GrowingShard:
         self._write_event = write_event
         self._history = FileHistory(state_directory / _HISTORY_FILE_NAME, replay_step_count)
         self.has_history = not self._history.is_empty
-        self._replay_step_count = replay_step_count
         self._replay_steps: range | None = None
         self._closed = PolledEvent()
         reader = SourceReader(encoding, roles, config, self._closed)
@@ -158,6 +157,10 @@ class GrowingShard:
         """Apply another window or label delay from the next `read_batch` and the next scan on."""
         self._config = config
 
+    def extend_replay(self, step_count: int) -> None:
+        """Raise `replay_step_count`, because a round has more steps than it had."""
+        self._history.replay_step_count = max(self._history.replay_step_count, step_count)
+
     def has_removed_files(self, steps: range) -> bool:
         """With a window, any change can move it past rows, which counts as their removal."""
         if self._config and self._config.window is not None:
@@ -167,12 +170,12 @@ class GrowingShard:
     def has_recently_removed_files(self) -> bool:
         """As `has_removed_files`, for the latest step and those that may be replayed before it."""
         stop = self._step_index + 1
-        return self.has_removed_files(range(stop - self._replay_step_count - 1, stop))
+        return self.has_removed_files(range(stop - self._history.replay_step_count - 1, stop))
 
     def read_batch(self, step_index: int) -> Batch:
         self._step_index = step_index
         if self._replay_steps is None:
-            step_count = 0 if self._history.is_empty else self._replay_step_count
+            step_count = 0 if self._history.is_empty else self._history.replay_step_count
             self._replay_steps = range(step_index, step_index + step_count)
         if self._is_restored() and self._selection and self._selection is self._latest_selection:
             # No selection changes, so this step does not wait for a scan that holds `_lock`.
@@ -273,7 +276,7 @@ class GrowingShard:
 
     def _is_restored(self) -> bool:
         # Before `start_scanning`, the selection of validation rows may read the first steps again.
-        first_replay_step = self._history.last_change_step_index - self._replay_step_count
+        first_replay_step = self._history.last_change_step_index - self._history.replay_step_count
         return self._thread is not None and self._step_index < first_replay_step
 
     def _update_selection(self) -> None:

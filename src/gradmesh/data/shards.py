@@ -24,7 +24,7 @@ from gradmesh.data.tables.snapshot import (
     get_table_directory,
     load_snapshot,
 )
-from gradmesh.errors import InputError, translate_os_errors
+from gradmesh.errors import InputError, is_io_error, translate_os_errors
 from gradmesh.objects import ObjectPath, find_object
 from gradmesh.paths import (
     expand_glob,
@@ -39,6 +39,8 @@ _PARTITION_DIRECTORY = re.compile(r"([^/=]+)=([^/]*)/")
 _DIGITS = re.compile(r"([0-9]+)")
 
 _Entries = list[tuple[str, TableEntry | None]]
+# The error of each subdirectory that cannot be listed, by its path.
+ListingErrors = dict[Path, InputError]
 
 
 def find_shards(config: DataConfig, base_directory: Path) -> list[Path]:
@@ -58,10 +60,13 @@ def list_files(shard: Path) -> list[Path]:
     return [file.path for file in list_data_files(shard)]
 
 
-def list_data_files(shard: Path) -> list[DataFile]:
+def list_data_files(shard: Path, errors: ListingErrors | None = None) -> list[DataFile]:
     """Return the files of `shard`, which is a file or a directory tree, in natural order.
 
     Of a table in or around `shard`, these are the files of its current version.
+
+    Args:
+        errors: If given, an unreadable or uncommitted subdirectory is omitted and added to it.
     """
     shard = find_object(shard) or shard
     with translate_os_errors(shard), ExitStack() as stack:
@@ -70,11 +75,13 @@ def list_data_files(shard: Path) -> list[DataFile]:
         if isinstance(shard, ObjectPath):
             _cache_object_listing(shard, stack)
         links: list[str] = []
-        entries = _list_entries(shard, links)
+        entries = _list_entries(shard, links, errors)
         if links:
             entries = _drop_linked_duplicates(shard, entries)
         if not isinstance(shard, ObjectPath):
             entries = _drop_hard_links(shard, entries)
+        if not entries and errors:
+            raise next(iter(errors.values()))
         if not entries and is_regular_file(shard):
             raise InputError(
                 f"{shard}: the file is in a table's directory, but not in its current version; "
@@ -120,11 +127,11 @@ def _drop_hard_links(shard: Path, entries: _Entries) -> _Entries:
     return list(unique_entries.values())
 
 
-def _list_entries(path: Path, links: list[str]) -> _Entries:
+def _list_entries(path: Path, links: list[str], errors: ListingErrors | None) -> _Entries:
     """Return names relative to `path`, and append the symbolic links among them to `links`."""
     if (entries := _list_table_entries(path)) is not None:
         return entries
-    return [("", None)] if is_regular_file(path) else _scan_directory(path, links)
+    return [("", None)] if is_regular_file(path) else _scan_directory(path, links, errors)
 
 
 def _list_table_entries(path: Path) -> _Entries | None:
@@ -158,7 +165,9 @@ def _check_partition_is_complete(path: Path, prefix: str, names: Iterable[str]) 
             )
 
 
-def _scan_directory(directory: Path, links: list[str]) -> _Entries:
+def _scan_directory(
+    directory: Path, links: list[str], errors: ListingErrors | None = None
+) -> _Entries:
     if not is_directory(directory):
         raise _build_missing_error(directory)
     children = list_data_children(directory)
@@ -172,8 +181,15 @@ def _scan_directory(directory: Path, links: list[str]) -> _Entries:
             entries.append((name, None))
         if is_dangling or not child.is_dir():
             continue
-        may_be_table = children[name].is_symlink() or detect_format(path)
-        nested = _list_entries(path, links) if may_be_table else _scan_directory(path, links)
+        try:
+            with translate_os_errors(path):
+                may_be_table = child.is_symlink() or detect_format(path)
+                nested = (_list_entries if may_be_table else _scan_directory)(path, links, errors)
+        except InputError as error:
+            if errors is None or is_io_error(error):
+                raise
+            errors[path] = error
+            continue
         entries += ((f"{name}/{nested_name}", entry) for nested_name, entry in nested)
     uncommitted_names = find_uncommitted_spark_files(directory, [name for name, _ in entries])
     return [entry for entry in entries if entry[0] not in uncommitted_names]

@@ -77,7 +77,7 @@ def check_own_shard(
     Args:
         accept_new_data: Accept a shard that would be rejected, with a warning.
     """
-    previous, files = _read_record(state_directory), list_data_files(path)
+    previous, files = _read_record(state_directory), list_data_files(path, errors={})
     fingerprints = {i: shard.fingerprint for i, shard in shards.items()}
     signed_fingerprint = fingerprints.get(index, ())
     # After `members update`, the files of earlier starts no longer identify the shard.
@@ -148,7 +148,8 @@ def is_same_shard(path: Path, shard: SignedShard, state_directory: Path) -> bool
 
 def matches_latest_start(path: Path, state_directory: Path) -> bool:
     """Return whether `path` has a file that identified the shard of that worker's latest start."""
-    return bool(find_digests(list_data_files(path), _read_record(state_directory).fingerprint))
+    files = list_data_files(path, errors={})
+    return bool(find_digests(files, _read_record(state_directory).fingerprint))
 
 
 def save_shard_record(state_directory: Path, record: ShardRecord) -> None:

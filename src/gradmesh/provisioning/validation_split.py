@@ -57,7 +57,8 @@ def has_inherited_roles(kit: Kit, index: int, data_path: Path) -> bool:
         return True
     shards = {i: s for i, s in kit.get_signed_shards(with_former_members=True).items() if i < index}
     digests = {digest for shard in shards.values() for digest in shard.fingerprint}
-    found, shard_id = find_digests(list_data_files(data_path), digests), read_shard_id(data_path)
+    found = find_digests(list_data_files(data_path, errors={}), digests)
+    shard_id = read_shard_id(data_path)
 
     def count_samples(worker_index: int) -> float:
         return _count_samples(manifest, kit.get_row_count(worker_index))

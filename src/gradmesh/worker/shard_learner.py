@@ -70,6 +70,8 @@ class ShardLearner(LearnerWrapper):
             )
             self._config = config
             shard.update_config(config)
+        if isinstance(shard, GrowingShard):
+            shard.extend_replay(MAX_UNAPPLIED_ROUNDS * task.step_count)
         gradient = self._learner.compute_gradient(task)
         steps = range(task.step_index, gradient.next_step_index)
         has_lost_rows |= isinstance(shard, GrowingShard) and shard.has_removed_files(steps)
