@@ -77,6 +77,12 @@ def test_successor_in_a_job_of_an_earlier_release_needs_the_same_fraction(add_sh
     assert not has_inherited_roles(kit, 3, Path("2/shard"))
 
 
+@pytest.mark.xfail(strict=True, reason="the fraction belongs to the worker, and not to the file")
+def test_file_that_moves_to_a_smaller_provisioned_shard_keeps_its_roles(add_shard_again):
+    kit = add_shard_again(True, "growth")
+    assert list_rows_of_worker(kit, 0) <= list_rows_of_worker(kit, 2)
+
+
 def test_smaller_fractions_of_numbered_rows_are_nested_and_stratified(tmp_path):
     write_rows(tmp_path, "a.csv", range(40_000))
     path = tmp_path / "shard/a.csv"

@@ -1,5 +1,7 @@
 """Values that are easily read as others."""
 
+from contextlib import suppress
+
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -192,3 +194,12 @@ def test_hashed_column_is_refused_only_if_many_keys_merge(write_file, fit_encodi
     assert fit_codes(20).bucket_count == 4096
     with pytest.raises(InputError, match="leading or trailing zeros"):
         fit_codes(500)
+
+
+@pytest.mark.xfail(strict=True, reason="a decimal column writes 1.10 for another file's 1.1")
+def test_versions_in_different_files_are_different_keys_or_refused(write_file):
+    for name, key in (("a", "1.1"), ("b", "1.10")):
+        shard = write_file(f"shard/{name}.csv", f"key,label\n{key},0\n{key},1\n").parent
+    with suppress(InputError):
+        statistics = compute_statistics(shard, DataConfig(shards="*", categorical=("key",)))
+        assert len(statistics.columns["key"].key_sketch) == 2

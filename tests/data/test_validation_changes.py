@@ -1,11 +1,14 @@
 """No change of files makes a worker validate on rows that it has trained on."""
 
+import json
 import shutil
 from threading import Event
 
+import msgspec
 import numpy as np
 import pyarrow as pa
 import pytest
+import xxhash
 
 from tests.data.splits import (
     IDENTITIES,
@@ -207,6 +210,45 @@ def test_edit_of_rows_that_their_values_identify_ends_the_validation(tmp_path, c
     write_days(tmp_path, "a.csv", range(3000), edited_rows)
     with open_worker(tmp_path, "values") as worker:
         assert (apply_change(worker, 10), worker.events) == (set(), ["validation_disabled"])
+
+
+@pytest.mark.xfail(strict=True, reason="the copy cannot be told from further rows of those days")
+def test_edited_copy_that_precedes_the_deletion_of_its_original_ends_the_validation(tmp_path):
+    write_days(tmp_path, "a.csv", range(3000))
+    with open_worker(tmp_path, "values") as worker:
+        write_days(tmp_path, "b.csv", range(3000), range(3000))
+        apply_change(worker, 5)
+        (tmp_path / "shard/a.csv").unlink()
+        assert apply_change(worker, 10) == set()
+
+
+@pytest.mark.xfail(strict=True, reason="only the state directory records an edit")
+def test_edit_of_numbered_rows_ends_the_validation_also_without_the_state(tmp_path):
+    write_rows(tmp_path, "a.csv", rows := np.arange(1000))
+    with open_worker(tmp_path, "number") as worker:
+        trained = read_rows(worker.split, range(20))
+    write_rows(tmp_path, "a.csv", rows, label=np.where(rows == 100, 1, rows % 2))
+    shutil.rmtree(tmp_path / "state")
+    with open_worker(tmp_path, "number") as worker:
+        assert trained.isdisjoint(apply_change(worker, 20))
+
+
+@pytest.mark.parametrize("identity", ["number", "values"])
+def test_records_of_release_0_6_keep_the_validation_of_a_growing_log(tmp_path, identity):
+    write_rows(tmp_path, "a.csv", range(1000))
+    with open_worker(tmp_path, identity) as worker:
+        initial = apply_change(worker, 0)
+    record = msgspec.msgpack.decode((path := tmp_path / "state/validation.bin").read_bytes()[8:])
+    del record["versions_digest"], record["samples"]
+    content = msgspec.msgpack.encode(record | {"files": [entry[:4] for entry in record["files"]]})
+    path.write_bytes(xxhash.xxh3_64_digest(content) + content)
+    history = json.loads((path := tmp_path / "state/shard-files.json").read_text())
+    del history["tables"], history["changes"][0]["extended"]
+    path.write_text(json.dumps(history))
+    write_rows(tmp_path, "a.csv", range(2000))
+    with open_worker(tmp_path, identity) as worker:
+        assert worker.shard.row_count == 1000
+        assert apply_change(worker, 10) > initial and worker.events == []
 
 
 def test_rolling_export_with_late_rows_is_no_edit(tmp_path):

@@ -159,3 +159,17 @@ def test_added_worker_may_take_only_the_shard_of_a_removed_one():
     with pytest.raises(InputError, match="none of the files"):
         check_shard(3, "unknown")
     assert check_shard(3, "shards/2") == []
+
+
+@pytest.mark.parametrize("is_other_volume", [False, True])
+def test_unknown_files_at_the_previous_path_need_the_previous_volume(monkeypatch, is_other_volume):
+    monkeypatch.setattr("gradmesh.provisioning.shard_identity.read_volume_id", lambda _: volume_id)
+    volume_id = 1
+    check_shard(1, "shards/1")
+    Path("shards/1").rename("previous")
+    write_days("shards/1", 9, range(8))
+    if is_other_volume:
+        volume_id = 2
+        with pytest.raises(InputError, match="--accept-new-data"):
+            check_shard(1, "shards/1")
+    assert check_shard(1, "shards/1", accept_new_data=is_other_volume) == ["shard_changed"]

@@ -31,6 +31,12 @@ def locate_shard(path: Path) -> ShardLocation:
     return ShardLocation(shard_id, os.fsencode(resolve_path(path)) if shard_id else b"")
 
 
+def read_volume_id(path: Path) -> int:
+    """Return the ID of the file system that has `path`, or 0 if there is none."""
+    with translate_os_errors(path):
+        return 0 if find_object(path) else os.statvfs(path).f_fsid
+
+
 def read_shard_id(path: Path) -> str:
     """Return a table's UUID with the partition, a URL, or a directory's inode and creation time.
 

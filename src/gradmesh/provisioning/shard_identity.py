@@ -22,7 +22,7 @@ from gradmesh.data.shard_fingerprint import (
     compute_shard_fingerprint,
     find_digests,
 )
-from gradmesh.data.shard_id import TABLE_ID_PREFIX, read_shard_id
+from gradmesh.data.shard_id import TABLE_ID_PREFIX, read_shard_id, read_volume_id
 from gradmesh.data.shards import list_data_files
 from gradmesh.data.statistics import ShardStatistics
 from gradmesh.errors import InputError
@@ -41,6 +41,7 @@ class ShardRecord(Struct, frozen=True):
         accepted_digests: The signed digests that it matched, also those of other workers.
         shard_id: See `read_shard_id`.
         signed_fingerprint: The worker's signed one at that start. 0.6.0 and earlier have none.
+        volume_id: See `read_volume_id`. 0.6.0 and earlier have 0.
     """
 
     path: bytes = b""
@@ -48,6 +49,7 @@ class ShardRecord(Struct, frozen=True):
     accepted_digests: frozenset[FileDigest] = frozenset()
     shard_id: str = ""
     signed_fingerprint: ShardFingerprint | None = None
+    volume_id: int = 0
 
 
 def describe_duplicate_shards(shards: Sequence[ShardStatistics]) -> Iterator[str]:
@@ -95,6 +97,7 @@ def check_own_shard(
         signed_digests & found_digests,
         shard_id := read_shard_id(path),
         signed_fingerprint,
+        read_volume_id(path),
     )
     # Machines from one disk image can have directories with equal IDs.
     owners = [i for i, shard in shards.items() if shard_id and shard.location.id == shard_id]
@@ -118,7 +121,9 @@ def check_own_shard(
     elif any(own_fingerprints) and not own_overlap and not has_own_id:
         problem = f"{path} has none of the files that identify the shard of worker {index}"
         is_other_table = own_id.startswith(TABLE_ID_PREFIX)
-        is_accepted |= record.path == previous.path and not is_other_table
+        # An export can replace the directory or the file, but not the volume that is mounted there.
+        is_same_volume = previous.volume_id in (0, record.volume_id)
+        is_accepted |= record.path == previous.path and is_same_volume and not is_other_table
         is_accepted |= has_trained_file(path, state_directory)
     elif any(own_fingerprints) and not own_overlap:
         problem, is_accepted = f"{path} has none of its earlier files", True

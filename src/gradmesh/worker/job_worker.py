@@ -118,6 +118,9 @@ def run_worker(
         )
         shard = _open_shard(manifest, create, data_path, state_directory, event_log, config, roles)
         with _close_on_thread(shard), ExitStack() as stack:
+            if isinstance(shard, GrowingShard):
+                settings = manifest.create_protocol_settings().apply_overrides(membership.overrides)
+                shard.extend_replay(MAX_UNAPPLIED_ROUNDS * settings.local_steps)
             # A shard that does not fit the encoding must fail before the worker joins.
             shard.read_batch(step_index)
             row_count, sampler = kit.get_row_count(index), get_latest_sampler(shard)
