@@ -21,6 +21,7 @@ from gradmesh.training.evaluation import evaluate_files
 from gradmesh.training.model_file import load_model
 from gradmesh.training.scoring import predict_file
 from tests.pytorch.models import MixedModule
+from tests.workspace import TRAIN
 
 REPOSITORY = Path(__file__).parents[2]
 FACTORY = "tests.pytorch.models:create_module"
@@ -160,3 +161,30 @@ def test_fraud_example_has_40_million_parameters(directory):
 def test_other_packages_do_not_import_torch():
     modules = "gradmesh.cli.main, gradmesh.launcher.train, gradmesh.training.scoring"
     assert run_python("-c", f"import sys, {modules}; print('torch' in sys.modules)") == "False\n"
+
+
+CLAMPED_MODEL = """
+import torch
+
+class Model(torch.nn.Linear):
+    def __init__(self, config, encoding):
+        super().__init__(encoding.numeric_count, 1)
+
+    def forward(self, numeric, categorical):
+        self.weight.data.clamp_(min=0)
+        return super().forward(numeric)
+"""
+
+
+def test_a_module_that_writes_in_forward_is_exported_from_its_newest_checkpoint(workspace):
+    workspace.create_fraud_job(2, rounds=1000, tables='[model]\nfactory = "clamped:Model"\n')
+    workspace.write_file("clamped.py", CLAMPED_MODEL)
+    workspace.set_gate(100)
+    launcher = workspace.start(*TRAIN)
+    workspace.wait_for_round(98)
+    launcher.terminate()
+    workspace.finish(launcher, 1)
+
+    workspace.run("export", "run", "--output", "model.safetensors")
+
+    assert 0 < int(workspace.read_metadata("model.safetensors")["position"]) <= 100
