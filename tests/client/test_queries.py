@@ -6,7 +6,9 @@ import pytest
 
 from gradmesh.client import queries
 from gradmesh.client.queries import query_all_workers, query_workers
+from gradmesh.protocol import StripeRequest
 from gradmesh.worker.query_handler import Query
+from tests.workspace import wait_until
 
 KIT = SimpleNamespace(manifest=SimpleNamespace(create_hello=lambda: None), credentials=None)
 
@@ -21,6 +23,10 @@ class Answer(msgspec.Struct):
 
 def list_indexes(result):
     return sorted(answer.status.index for answer in result.answers)
+
+
+def has_index_above(index):
+    return lambda answers: any(answer.status.index > index for answer in answers)
 
 
 @pytest.fixture
@@ -57,5 +63,16 @@ def test_answer_with_the_index_of_another_worker_is_a_failure(asked_indexes):
 
 
 def test_more_workers_are_asked_if_no_answer_is_conclusive(asked_indexes):
-    result = query_workers(KIT, dict.fromkeys(range(9)), Query(), lambda a: a.status.index > 4)
+    result = query_workers(KIT, dict.fromkeys(range(9)), Query(), has_index_above(4))
     assert list_indexes(result) == list(range(9))
+
+
+def test_a_distant_worker_is_awaited_until_an_answer_is_conclusive(asked_indexes, monkeypatch):
+    monkeypatch.setattr(queries, "_STRAGGLER_SECONDS", 0)
+    result = query_workers(KIT, dict.fromkeys([0, 599]), Query(), has_index_above(0))
+    assert list_indexes(result) == [0, 599]
+
+
+def test_stripe_requests_are_repeated_although_none_is_answered(asked_indexes):
+    with queries.repeat_stripe_request(KIT, 600, None, StripeRequest(bytes(16), 0), 0.01):
+        wait_until(lambda: len(asked_indexes) > 3)

@@ -1,6 +1,6 @@
 """A job as a command addresses it: through a run directory or through a kit."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -15,7 +15,7 @@ from gradmesh.protocol import Member, Membership, count_attackers
 from gradmesh.provisioning.kit import CERTIFICATE_FILE_NAME, Kit, load_kit
 from gradmesh.transport.handshake import Address
 from gradmesh.worker.host import WorkerHost
-from gradmesh.worker.query_handler import Query
+from gradmesh.worker.query_handler import Answer, Query
 
 _MAX_LISTED_FAILURES = 3
 
@@ -32,12 +32,20 @@ class Cluster:
     def query_members(
         self, query: Query | None = None, addresses: dict[int, Address] | None = None
     ) -> QueryResult:
-        """The first workers that answer may all be on the smaller side of a partition."""
+        """The first workers that answer may all be cut off from the quorum, or attackers."""
+
+        def is_conclusive(answers: Sequence[Answer]) -> bool:
+            return len(answers) >= min_count and any(
+                answer.status.term.wait_reason != "quorum" and answer.status.round is not None
+                for answer in answers
+            )
+
+        min_count = 3 if count_attackers(len(self.membership.members)) else 1
         return query_workers(
             self.kit,
             self.get_addresses() if addresses is None else addresses,
             query or Query(),
-            lambda answer: answer.status.term.wait_reason != "quorum",
+            is_conclusive,
         )
 
     @property

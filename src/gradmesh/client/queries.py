@@ -1,11 +1,12 @@
 """Control queries: what the command line asks running workers."""
 
 import asyncio
-from collections.abc import Callable, Coroutine, Mapping
+from collections.abc import Callable, Coroutine, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
 from itertools import islice
+from threading import Event
 from typing import TypeVar
 
 import msgspec
@@ -26,7 +27,7 @@ _HEDGED_BATCH_SIZE = 9
 # Machines that are off occupy a connection each until the timeout.
 _MAX_CONNECTION_COUNT = 256
 _TIMEOUT_SECONDS = 5.0
-# After the first answer, a paused or cut-off worker may delay the result by this much.
+# After conclusive answers, a paused or cut-off worker may delay the result by this much.
 _STRAGGLER_SECONDS = 0.5
 # A worker reads a stripe only after the checkpoint that it is writing.
 _STRIPE_TIMEOUT_SECONDS = 20.0
@@ -55,11 +56,12 @@ def query_workers(
     kit: Kit,
     addresses: Mapping[int, Address],
     query: Query,
-    is_conclusive: Callable[[Answer], bool] = lambda _: True,
+    is_conclusive: Callable[[Sequence[Answer]], bool] = bool,
 ) -> QueryResult:
     """Ask a few workers, spread over all of `addresses`, and more until one answers.
 
-    If no answer `is_conclusive`, one more batch follows.
+    No query is cancelled until `is_conclusive` accepts the answers. If it does not, one more batch
+    follows.
     """
     indexes = sorted(addresses)
     is_hedged = len(indexes) > _MAX_UNHEDGED_WORKER_COUNT
@@ -68,18 +70,18 @@ def query_workers(
     remaining = ((i, addresses[i]) for offset in range(stride) for i in indexes[offset::stride])
     result = QueryResult()
     while not result.answers and (batch := dict(islice(remaining, batch_size))):
-        _run_coroutine(_query_batch(kit, batch, query, result))
+        _run_coroutine(_query_batch(kit, batch, query, result, is_conclusive))
         batch_size = _LATER_BATCH_SIZE
-    if not any(map(is_conclusive, result.answers)):
+    if not is_conclusive(result.answers):
         batch = dict(islice(remaining, batch_size))
-        _run_coroutine(_query_batch(kit, batch, query, result, needs_all=True))
+        _run_coroutine(_query_batch(kit, batch, query, result, lambda _: False))
     return result
 
 
 def query_all_workers(kit: Kit, addresses: Mapping[int, Address], query: Query) -> QueryResult:
     """Ask every worker in `addresses`, and wait for each answer or failure."""
     result = QueryResult()
-    _run_coroutine(_query_batch(kit, addresses, query, result, needs_all=True))
+    _run_coroutine(_query_batch(kit, addresses, query, result, lambda _: False))
     return result
 
 
@@ -89,6 +91,32 @@ def fetch_stripe(kit: Kit, index: int, address: Address, request: StripeRequest)
     return _run_coroutine(
         query_worker(address, index, kit.credentials, hello, payload, _STRIPE_TIMEOUT_SECONDS)
     )
+
+
+@contextmanager
+def repeat_stripe_request(
+    kit: Kit, index: int, address: Address, request: StripeRequest, interval_seconds: float
+) -> Iterator[None]:
+    """No request waits for the previous one, so they arrive at this interval on any link."""
+    hello, payload = kit.manifest.create_hello(), msgspec.msgpack.encode(Query(stripe=request))
+    is_done = Event()
+
+    async def send_request() -> None:
+        with suppress(LinkError):
+            await query_worker(address, index, kit.credentials, hello, payload, _TIMEOUT_SECONDS)
+
+    async def send_requests() -> None:
+        tasks: set[asyncio.Task[None]] = set()
+        while not await asyncio.to_thread(is_done.wait, interval_seconds):
+            tasks = {task for task in tasks if not task.done()}
+            tasks.add(asyncio.create_task(send_request()))
+
+    with ThreadPoolExecutor(1) as executor:
+        executor.submit(asyncio.run, send_requests())
+        try:
+            yield
+        finally:
+            is_done.set()
 
 
 def _run_coroutine(coroutine: Coroutine[None, None, Result]) -> Result:
@@ -102,8 +130,7 @@ async def _query_batch(
     addresses: Mapping[int, Address],
     query: Query,
     result: QueryResult,
-    *,
-    needs_all: bool = False,
+    is_conclusive: Callable[[Sequence[Answer]], bool],
 ) -> None:
     hello, payload = kit.manifest.create_hello(), msgspec.msgpack.encode(query)
     semaphore = asyncio.Semaphore(_MAX_CONNECTION_COUNT)
@@ -135,9 +162,9 @@ async def _query_batch(
         pending.difference_update(done)
         await asyncio.gather(*done)
 
-    while pending and not result.answers:
+    while pending and not is_conclusive(result.answers):
         await wait_for_task()
     with suppress(TimeoutError):
-        async with asyncio.timeout(None if needs_all else _STRAGGLER_SECONDS):
-            while pending and (needs_all or len(result.answers) < _FIRST_BATCH_SIZE):
+        async with asyncio.timeout(_STRAGGLER_SECONDS):
+            while pending and len(result.answers) < _FIRST_BATCH_SIZE:
                 await wait_for_task()
