@@ -2,6 +2,7 @@
 
 import errno
 import fcntl
+import io
 import os
 import sys
 from contextlib import closing
@@ -10,9 +11,10 @@ from types import SimpleNamespace
 
 import pytest
 
+import gradmesh
 from gradmesh.client.run_directory import RunDirectory
 from gradmesh.errors import GradmeshError, report_file_errors
-from gradmesh.launcher import processes
+from gradmesh.launcher import launcher, processes
 from gradmesh.provisioning.kit import AMENDMENTS_FILE_NAME, Kit
 from gradmesh.storage.disk import DirectoryDisk
 from gradmesh.storage.files import sync_directory, write_atomically
@@ -105,3 +107,13 @@ def test_an_unsupported_call_names_the_remedy(
         with pytest.raises(GradmeshError, match="use a file system that"), report_file_errors():
             DirectoryDisk(tmp_path)
     DirectoryDisk(tmp_path).close()
+
+
+def test_the_launcher_names_a_full_disk_that_has_kept_a_worker_from_writing(workspace, monkeypatch):
+    workspace.create_weight_job([2])
+    workspace.write_file("crash-0", "")
+    monkeypatch.setattr(launcher, "MAX_CONSECUTIVE_FAILURES", 1)
+    full_disk = SimpleNamespace(TemporaryFile=lambda **_: io.FileIO("/dev/full", "w"))
+    monkeypatch.setattr(launcher, "tempfile", full_disk)
+    with pytest.raises(GradmeshError, match="No space left on device; check the disk"):
+        gradmesh.train_job("job.toml", "run")

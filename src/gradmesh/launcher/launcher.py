@@ -3,6 +3,7 @@
 import math
 import signal
 import statistics
+import tempfile
 import time
 from collections.abc import Collection
 from dataclasses import dataclass
@@ -275,4 +276,12 @@ class Launcher:
     def _read_output(self, index: int) -> str:
         path = self._run.get_output_path(index)
         output = path.read_text(errors="replace") if path.exists() else ""
-        return output[-_MAX_OUTPUT_CHARACTERS:].strip() or "(none)"
+        output = output[-_MAX_OUTPUT_CHARACTERS:].strip() or "(none)"
+        # On a full disk, the worker could not write its error either.
+        try:
+            with tempfile.TemporaryFile(dir=self._run.path, buffering=0) as file:
+                file.write(bytes(_MAX_OUTPUT_CHARACTERS))
+        except OSError as error:
+            problem = f"cannot write to {self._run.path}: {error.strerror}"
+            return f"{output}\n{problem}; check the disk and its free space"
+        return output
