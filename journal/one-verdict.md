@@ -1,0 +1,11 @@
+# `status`, `audit` and an export had three verdicts
+
+Independent tests found `status` with `passed` beside rejected files, and `audit` with `passed` while a returned worker had the weight 0.0 and an export said `incomplete`.
+Three functions computed a verdict, and two counted a low weight only in a final model, which a continuous job never has. `judge_state` is now the only one.
+
+I considered keeping `passed` for an unfinished fixed job, whose debts will be repaired. But its export lacks that worker too, and `audit` followed by `export` is how a model gets served.
+
+`export` wrote a model whose audit had failed, and exited with 0. It now writes nothing. An `incomplete` model is still written with the exit code 0, because some of 900 workers are always down.
+
+**Cost.** `audit` of an unfinished job exits with 3 until a returned or added worker has its weight. In two of the eight simulated jobs of [another entry](false-unreachable-workers.md), whose four slow workers missed steps of 1 s and 3 s,
+24% and 78% of the samples were `incomplete` for that reason. Four tests expected `passed` from a stopped run with an absence. They now expect exact sums, and that only underweighted workers are missing.

@@ -1,0 +1,18 @@
+# `members update` left a running worker on its old rows
+
+An independent test of the operator's tools updated a shard during `train`. The change was confirmed, and the new rows' coefficient ended at 0.000.
+A worker compared its shard with the signed one only at its start, and even then accepted the files of its previous start.
+
+| Option | Verdict |
+|---|---|
+| The launcher restarts the worker | Leaves deployments wrong |
+| Swap the sampler under the learner | The validation rows, the cache and the file history all belong to the old shard |
+| The worker stops, and opens its shard again | Chosen. It uses the checks of a start, so a wrong `--data` exits with 2 |
+
+My first version restarted at every update. An existing test showed that an update of an unchanged shard must repeat no round, so a worker now stays
+if the signed description is equal, or has the ID of the directory that it scans.
+
+An update to a path outside `data.shards` also made the next `train` fail. Such a path is now a link, like an added shard's.
+The tests are in `tests/client/test_present_shards.py`.
+
+**Cost.** The worker is absent while it loads the shard.
