@@ -10,8 +10,8 @@ sixfold, and only its count was new. And once the time window had moved, a membe
 | Put counts and digests in the log | A signed format for values that no worker needs |
 | Add them to the gossiped reports | Chosen. The others keep a dead member's report until it is removed, and the removal signs its digests |
 
-The signed row count of an added worker is its present count, divided by the growth of the members. So workers need no new field. Reports are unsigned, so as many
-extreme growth factors as there can be attackers are clamped. The first script now gives a mean score of 0.0469 for a pooled rate of 0.0471, where it gave 0.080.
+The signed row count of an added worker is its present count, divided by the growth of the members. So workers need no new field. Reports are unsigned, so a defended job takes each count only from its own worker, and as many
+extreme growth factors as there can be attackers are clamped. My first version lacked the former, so one relay could have forged all counts. The first script now gives a mean score of 0.0469 for a pooled rate of 0.0471, where it gave 0.080.
 
 **A wrong guess.** I refused a shard if more than half of the four sampled files were equal. My own test then failed once: samples of two nearly equal sets of files can share
 only one. Where only two samples can be compared, one common file now suffices.

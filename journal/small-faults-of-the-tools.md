@@ -8,6 +8,7 @@ Independent tests of the operator's tools, of the core and of clients' requests 
 | `train` on a full disk said "Its last output: (none)" | The worker could not write its error. The launcher tries a write itself | `tests/cli/test_disk_errors.py` |
 | A worker whose output could not be written exited with 120 | Python's last flush failed. Such output is dropped | `tests/cli/test_streams.py` |
 | A repeated `members revoke` advised a restore of round 0 | A status had no first round of a former member | `tests/steering/test_confirmations.py` |
+| The API signed a negative index, issued expired certificates, and refused NumPy's numbers | They were not checked, or not converted | `tests/steering/test_confirmations.py` |
 
 `train` also called the operator's restores repairs, and a changed `data.hash_key` was printed in an error. Only their messages changed.
 

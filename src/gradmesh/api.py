@@ -2,11 +2,12 @@
 
 import inspect
 import os
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from functools import wraps
 from pathlib import Path
 from typing import Any, TypeVar
 
+import numpy as np
 from numpy.typing import NDArray
 
 from gradmesh.client import (
@@ -51,10 +52,19 @@ def _accept_strings(function: Callable[..., Result]) -> Callable[..., Result]:
     return call_with_paths
 
 
+def _convert_numbers(value: Any) -> Any:
+    """A signed document can have only Python's own numbers."""
+    if isinstance(value, Mapping):
+        return {key: _convert_numbers(item) for key, item in value.items()}
+    if isinstance(value, list | tuple | set):
+        return list(map(_convert_numbers, value))
+    return value.tolist() if isinstance(value, np.generic | np.ndarray) else value
+
+
 def _deliver_afterward(amend: Callable[..., Result]) -> Callable[..., Result]:
     @wraps(amend)
     def amend_and_deliver(path: Path, *arguments: Any, **keywords: Any) -> Result:
-        result = amend(path, *arguments, **keywords)
+        result = amend(path, *_convert_numbers(arguments), **_convert_numbers(keywords))
         authority.deliver_amendments(path, is_retry=False)
         return result
 

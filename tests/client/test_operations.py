@@ -11,7 +11,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from gradmesh.client import queries
+from gradmesh.client import members, queries
 from gradmesh.client.cluster import open_cluster
 from gradmesh.client.kit_check import check_kit
 from gradmesh.client.members import allow_member, renew_certificates
@@ -20,6 +20,7 @@ from gradmesh.client.states import read_durable_state
 from gradmesh.errors import InputError
 from gradmesh.provisioning.kit import load_kit
 from gradmesh.provisioning.provision import provision_job
+from gradmesh.transport.certificates import certify_key
 from gradmesh.worker.query_handler import Query
 from tests.provisioning.test_deployment import create_site, start_worker, wait_for_members
 from tests.workspace import ENDLESS_ROUNDS, HOLD_SECONDS, wait_until
@@ -83,9 +84,11 @@ def test_running_workers_load_renewed_certificates(workspace):
         workspace.finish(worker)
 
 
-def test_an_expired_certificate_is_explained_and_renewable(workspace):
+def test_an_expired_certificate_is_explained_and_renewable(workspace, monkeypatch):
     kits = provision_kits(workspace)
-    renew_certificates(kits, timedelta(hours=-1))
+    with monkeypatch.context() as patch:
+        patch.setattr(members, "certify_key", lambda *a: certify_key(*a[:3], timedelta(hours=-1)))
+        renew_certificates(kits)
     messages = [
         workspace.run("check", "kits/worker-0", exit_code=1),
         workspace.finish(start_worker(workspace, 0), exit_code=1),

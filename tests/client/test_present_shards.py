@@ -2,18 +2,21 @@
 
 import shutil
 from pathlib import Path
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
 import gradmesh
-from gradmesh.client.cluster import open_cluster
+from gradmesh.client import present_shards
+from gradmesh.client.cluster import Cluster, open_cluster
 from gradmesh.client.member_shards import UNKNOWN_SHARD, scale_row_count
 from gradmesh.client.members import add_member
 from gradmesh.client.present_shards import PresentShard
 from gradmesh.data.shard_fingerprint import compute_shard_fingerprint
 from gradmesh.data.shards import list_data_files
+from gradmesh.monitoring.quality import WorkerReport
 from gradmesh.provisioning.kit import load_kit
 from tests.launcher.test_changed_runs import list_shards
 from tests.provisioning.test_deployment import create_site, start_worker, wait_for_members
@@ -115,6 +118,20 @@ def test_false_row_counts_do_not_change_an_added_workers_weight(workspace):
     others[7] = PresentShard((), 10**12, None)
     shard = replace(UNKNOWN_SHARD, row_count=400)
     assert scale_row_count(open_cluster(KITS), shard, others, None) == 40
+
+
+def test_a_defended_job_takes_a_row_count_only_from_its_own_worker(workspace, monkeypatch):
+    provision_weight_job(workspace, 20, 10, data='weighting = "rows"')
+    reports = [WorkerReport(index, 1, row_count=10**12 if index else 2) for index in range(20)]
+    answer = SimpleNamespace(status=SimpleNamespace(index=0), reports=reports)
+    result = SimpleNamespace(answers=[answer], statuses=[answer.status])
+    monkeypatch.setattr(Cluster, "query_members", lambda _: result)
+    monkeypatch.setattr(present_shards, "query_all_workers", lambda *_: result)
+    monkeypatch.setattr(present_shards, "select_view", lambda *_: answer.status)
+
+    shards = present_shards.describe_present_shards(open_cluster(KITS), range(20))
+
+    assert [shard.row_count for shard in shards.values()] == [2] + [None] * 19
 
 
 def test_the_successor_of_an_updated_worker_takes_over_its_debt(workspace):

@@ -3,13 +3,15 @@
 import json
 import os
 import signal
+from datetime import timedelta
 from pathlib import Path
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
 import gradmesh
-from gradmesh.client import export, steering
+from gradmesh.client import export, members, steering
 from gradmesh.client.authority import open_authority, sign_amendment, store_amendments
 from gradmesh.provisioning.kit import read_amendments
 from tests.client.test_checkpoints import stop_run_at
@@ -152,3 +154,25 @@ def test_a_model_whose_audit_has_failed_replaces_no_file(workspace, monkeypatch)
     with pytest.raises(gradmesh.GradmeshError, match="the audit has failed"):
         gradmesh.export_model("run", path)
     assert path.read_text() == "old"
+
+
+def test_the_api_converts_numpy_numbers_and_refuses_negative_ones(workspace):
+    workspace.create_weight_job([2] * 2)
+    list_shards()
+    with pytest.raises(gradmesh.InputError, match="index is -1"):
+        gradmesh.restore_checkpoint("run", index=-1)
+    with pytest.raises(gradmesh.InputError, match="positive"):
+        gradmesh.renew_certificates("run", timedelta(days=-1))
+
+    gradmesh.allow_member("run", np.int64(1), np.float64(2))
+    gradmesh.change_settings("run", {"rounds": np.int32(700)})
+    gradmesh.waive_workers("run", np.arange(1))
+
+    assert len(read_amendments(Path("run/kits"))) == 3
+
+
+def test_an_interrupted_addition_leaves_no_conflicting_kit(workspace, monkeypatch):
+    provision_weight_job(workspace, 2, 100)
+    monkeypatch.setattr(members, "store_amendments", lambda *_: None)
+    members.add_member(Path("kits"))
+    assert read_amendments(Path("kits/worker-2")) == read_amendments(Path("kits")) == ()

@@ -49,6 +49,8 @@ def find_checkpoint_index(path: Path, round_number: int) -> int:
 
 def check_checkpoint_index(cluster: Cluster, index: int) -> None:
     """The workers of a deployment confirm or reject a restore themselves."""
+    if index < 0:
+        raise InputError(f"index is {index}; pass one that `gradmesh checkpoints` lists")
     indexes = [item.index for item in _fetch_checkpoints(cluster)[0]] if cluster.run else [index]
     if index not in indexes:
         raise InputError(f"the job retains no checkpoint with index {index}; it has {indexes}")

@@ -190,7 +190,7 @@ def _sign_removals(
     _check_rows_remain(cluster, indexes, action)
     waived = plan_removal(cluster, indexes, is_revocation=action == "revoke")
     # A successor is recognized by these files, because the signed ones may have expired.
-    shards = describe_present_shards(cluster, indexes)
+    shards = describe_present_shards(cluster, indexes, needs_all=False)
     for member in members:
         shard = replace(UNKNOWN_SHARD, fingerprint=shards[member.index].fingerprint)
         waived_indexes = waived if member is members[-1] else ()
@@ -264,6 +264,8 @@ def restore_checkpoint(
 
 def renew_certificates(path: Path, lifetime: timedelta = CERTIFICATE_LIFETIME) -> list[Path]:
     """Certify the keys of the members and the operator again, and return the members' files."""
+    if lifetime <= timedelta(0):
+        raise InputError(f"lifetime is {lifetime}; pass a positive duration")
     with open_authority(path) as (cluster, authority):
         directory = cluster.kit_directory
 

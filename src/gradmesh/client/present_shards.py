@@ -4,7 +4,10 @@ from collections.abc import Collection
 from pathlib import Path
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from gradmesh.client.cluster import Cluster
+from gradmesh.client.queries import query_all_workers
 from gradmesh.client.views import select_view
 from gradmesh.data.shard_fingerprint import (
     FileDigest,
@@ -17,7 +20,9 @@ from gradmesh.data.shards import list_data_files
 from gradmesh.data.statistics import ShardStatistics
 from gradmesh.monitoring.quality import WorkerReport
 from gradmesh.paths import is_directory, path_exists
+from gradmesh.protocol import count_attackers
 from gradmesh.provisioning.shard_splits import find_local_shard
+from gradmesh.worker.query_handler import Query
 
 
 class PresentShard(NamedTuple):
@@ -46,8 +51,11 @@ class PresentShard(NamedTuple):
         return max(overlap, compute_overlap(fingerprint, digests))
 
 
-def describe_present_shards(cluster: Cluster, indexes: Collection[int]) -> dict[int, PresentShard]:
-    reports, run, shards = _fetch_reports(cluster), cluster.run, {}
+def describe_present_shards(
+    cluster: Cluster, indexes: Collection[int], *, needs_all: bool = True
+) -> dict[int, PresentShard]:
+    """Without `needs_all`, few workers are asked, so that no dead one delays a revocation."""
+    reports, run, shards = _fetch_reports(cluster, needs_all=needs_all), cluster.run, {}
     signed_shards = cluster.kit.get_signed_shards(with_former_members=True)
     for index in indexes:
         path = run.find_shard(index) if run else find_local_shard(signed_shards[index])
@@ -61,12 +69,21 @@ def describe_present_shards(cluster: Cluster, indexes: Collection[int]) -> dict[
     return shards
 
 
-def _fetch_reports(cluster: Cluster) -> dict[int, WorkerReport]:
+def _fetch_reports(cluster: Cluster, *, needs_all: bool) -> dict[int, WorkerReport]:
     """The report of a dead member outlasts it. One from before an "update" is left out."""
     result = cluster.query_members()
     view = select_view(result.statuses, cluster)
     reports = {r.index: r for a in result.answers if a.status is view for r in a.reports}
-    reports |= {r.index: r for a in result.answers for r in a.reports if r.index == a.status.index}
+    answers = result.answers
+    if answers and needs_all:
+        answers = query_all_workers(
+            cluster.kit, cluster.get_addresses(), Query(attachment="none")
+        ).answers
+    own_reports = {r.index: r for a in answers for r in a.reports if r.index == a.status.index}
+    if own_reports and count_attackers(len(cluster.membership.members)):
+        # One attacker can forge every report that it relays, and so set an added worker's weight.
+        reports = {index: replace(report, row_count=None) for index, report in reports.items()}
+    reports |= own_reports
     amendments = cluster.membership.amendments
     versions = {a.member.index: a.version for a in amendments if a.action == "update"}
     return {

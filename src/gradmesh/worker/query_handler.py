@@ -24,7 +24,7 @@ class Query(Struct, frozen=True):
     """Asks for the status, after applying the amendments that are new to the worker.
 
     A worker obeys `is_stop_request` only from the operator's kit and from its own. With an
-    `attachment`, the status omits the members, because many workers are asked. The answer repeats
+    `attachment`, the answer omits the other members, because many workers are asked. It repeats
     `padding`, which tests a link with full-sized packets. The reply to `stripe` is no `Answer`, but
     that part of a checkpoint, or nothing.
     """
@@ -66,6 +66,7 @@ def answer_query(
     if query.stripe:
         return driver.read_stripe(query.stripe)
     status, amendments = driver.get_status(), driver.components.node.durable_amendments
+    reports = recorder.quality_board.list_reports()
     answer = Answer(
         msgspec.structs.replace(status, members=()) if query.attachment else status,
         compute_amendment_digests(amendments),
@@ -74,7 +75,7 @@ def answer_query(
         history=recorder.create_history() if query.attachment == "history" else None,
         signed_amendments=amendments if query.attachment == "amendments" else (),
         padding=query.padding,
-        reports=() if query.attachment else recorder.quality_board.list_reports(),
+        reports=tuple(r for r in reports if not query.attachment or r.index == status.index),
     )
     return msgspec.msgpack.encode(answer)
 
