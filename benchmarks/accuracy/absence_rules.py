@@ -120,7 +120,7 @@ class RandomJob:
         optimizer = Optimizer(trainer.layout, config, model, *tables)
         order = np.random.default_rng(seed).permutation(self.row_count)
 
-        def apply_step(cursors, is_present, position, absent_shards=(), weight_factors=None):
+        def apply_step(cursors, is_present, position, weight_factors=None, **fields):
             factors, parts = is_present.astype(float), []
             for index, factor in (weight_factors or {}).items():
                 factors[index] *= factor
@@ -132,9 +132,7 @@ class RandomJob:
                 batch = Batch(*(np.concatenate(column[rows]) for column in columns))
                 parts.append((factor * len(workers) / float(factors.sum()), batch))
             gradient, tables = self._sum_gradients(model, parts)
-            optimizer.apply_step(
-                Step(gradient, position, 0, absent_shards=absent_shards, tables=tables)
-            )
+            optimizer.apply_step(Step(gradient, position, 0, tables=tables, **fields))
 
         if rule == "leave out":
             for position, cursors in enumerate((trace.cumsum(0) - trace)[: config.rounds]):
@@ -142,20 +140,18 @@ class RandomJob:
             return self._compute_losses(model), config.rounds, []
         has_owners = rule == "built-in"
         factors = sample_schedule_factors(config) if has_owners else ()
-        log = JobLog(
-            self.worker_count, config.rounds, rate_factors=factors, has_row_owners=has_owners
-        )
+        log = JobLog(self.worker_count, config.rounds, rate_factors=factors)
         states = {}
         while (plan := log.plan).needs_gradients:
             absent, index = np.flatnonzero(~trace[plan.round]).tolist(), log.head.index
             update = log.append_round(absent, rate=optimizer.get_rate(plan.position))
-            if index in log.ledger.restore_indexes:
+            if any(item.index == index for item in log.plan.checkpoints):
                 states[index] = optimizer.save_state()
             if isinstance(update, StepUpdate):
-                shards = update.absent_shards * has_owners
-                apply_step(
-                    plan.cursors, trace[plan.round], plan.position, shards, plan.weight_factors
-                )
+                names = ("absent_shards",) * has_owners
+                fields = {name: getattr(update, name) for name in names}
+                is_present = trace[plan.round]
+                apply_step(plan.cursors, is_present, plan.position, plan.weight_factors, **fields)
             elif update:
                 optimizer.load_state(states[update.checkpoint.entry.index])
         named = list(log.summarize_weights().missing_workers)

@@ -102,7 +102,7 @@ class ReplayedLog(JobLog):
         parent_index, start_time = self.head.index, time.thread_time()
         update = self.append_entry(round_sum)
         self.ledger_seconds.append(time.thread_time() - start_time)
-        if parent_index in self.ledger.restore_indexes:
+        if any(item.index == parent_index for item in self.ledger.snapshots):
             self.saved_sums[parent_index] = self.sums.copy()
         if isinstance(update, StepUpdate):
             self.present_counts = (self.present_counts + 1) * (self.down_counts == 0)
@@ -121,11 +121,8 @@ class ReplayedLog(JobLog):
 def replay_job(options, seed):
     """Return the job's figures, and whether it has passed."""
     rounds_per_hour, absences = 3600 / options.round_seconds, create_absences(seed)
-    log = ReplayedLog(
-        rounds := round(JOB_HOURS * rounds_per_hour),
-        has_row_owners=not options.custom_model,
-        max_repair_ratio=options.max_repair_ratio,
-    )
+    rounds = round(JOB_HOURS * rounds_per_hour)
+    log = ReplayedLog(rounds, max_repair_ratio=options.max_repair_ratio)
     changes = defaultdict(list)
     for absence in absences:
         start = int(absence.start_hours * rounds_per_hour)
@@ -141,11 +138,10 @@ def replay_job(options, seed):
     is_down, shares = (log.present_counts == 0) & (log.down_counts > 0), log.sums[0] / log.sums[2]
     is_late = (shares < MIN_SHARE) | (log.sums[1] / log.sums[3] > MAX_MISSED_FRACTION)
     end_hours = log.plan.round / rounds_per_hour
-    if options.custom_model:
-        is_late |= log.present_counts < SETTLING_STEPS
-        for shard, start, end, _ in absences:
-            is_recent = end_hours - SETTLING_FRACTION * JOB_HOURS < end < end_hours
-            is_late[shard] |= is_recent and end - start > MIN_FORGOTTEN_HOURS
+    is_late |= log.present_counts < SETTLING_STEPS
+    for shard, start, end, _ in absences:
+        is_recent = end_hours - SETTLING_FRACTION * JOB_HOURS < end < end_hours
+        is_late[shard] |= is_recent and end - start > MIN_FORGOTTEN_HOURS
     is_long = np.zeros(WORKER_COUNT, bool)
     is_long[[a.shard for a in absences if a.start_hours + WEEK_HOURS < a.end_hours < end_hours]] = 1
     goodput, thirds = rounds / log.plan.round, np.array_split(log.ledger_seconds, 3)
@@ -171,7 +167,6 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--seeds", type=int, nargs=2, default=[0, 8], metavar=("START", "STOP"))
     parser.add_argument("--round-seconds", type=float, default=60, help="A real job has about 2.")
-    parser.add_argument("--custom-model", action="store_true")
     parser.add_argument("--max-repair-ratio", type=float)
     parser.add_argument("--processes", type=int, default=4)
     options, outcomes = parser.parse_args(), []

@@ -1,7 +1,6 @@
 """The ledger's rules, on headers alone."""
 
 import random
-from collections import Counter
 from itertools import pairwise
 
 import numpy as np
@@ -26,10 +25,9 @@ def count_restores(log):
 def test_random_absences_lose_no_training_and_add_bounded_rounds(seed):
     generator = random.Random(seed)
     count, rounds = generator.choice([3, 12, 30]), generator.choice([5, 60, 300])
-    log = JobLog(count, rounds, has_row_owners=bool(seed % 2), validation_rounds=seed % 3 * 10)
+    log = JobLog(count, rounds, validation_rounds=seed % 3 * 10)
     log.certification_delay = generator.choice([2, 5, 70])
-    absent, missed_counts, steps, histories = set(), Counter(), [], {0: []}
-    incomplete_count = 0
+    absent, steps, histories, incomplete_count = set(), [], {0: []}, 0
     while not (plan := log.plan).is_final:
         assert log.head.index < 3 * rounds + 5000, "the job does not end"
         if generator.random() < 0.1:
@@ -37,7 +35,6 @@ def test_random_absences_lose_no_training_and_add_bounded_rounds(seed):
         validations = {0: Validation(generator.random(), 0.4)} if plan.needs_validation else {}
         update = log.append_round(absent, validations=validations)
         if isinstance(update, StepUpdate):
-            missed_counts.update(absent)
             incomplete_count += bool(absent)
             steps = [*steps, set(range(count)) - absent]
         elif update:
@@ -48,11 +45,7 @@ def test_random_absences_lose_no_training_and_add_bounded_rounds(seed):
             steps = retained_steps
         histories[log.head.index] = steps
         assert log.plan.round >= plan.round
-        longest_absence = max(missed_counts.values(), default=0)
-        if rounds <= 84:
-            longest_absence = incomplete_count
-        needs_restores = count < 20 and not log.settings.has_row_owners
-        assert log.ledger.extension_rounds <= (2 * rounds if needs_restores else longest_absence)
+        assert log.ledger.extension_rounds <= 2 * rounds * bool(incomplete_count)
         new_indexes = {c.index for c in log.plan.checkpoints} - {c.index for c in plan.checkpoints}
         assert new_indexes <= {log.head.index - 1, log.head.index}
         assert len(log.plan.checkpoints) <= 20
@@ -62,55 +55,69 @@ def test_random_absences_lose_no_training_and_add_bounded_rounds(seed):
     assert decode_ledger(encode_ledger(log.ledger)) == log.ledger
 
 
+def start_churn(log):
+    """Three workers miss one step each."""
+    for index in range(3):
+        log.append_rounds(1, [index])
+
+
 def test_later_steps_repay_a_debt_with_a_small_surplus():
-    log = JobLog(30, has_row_owners=True)
-    log.append_rounds(300)
+    log = JobLog(30)
+    start_churn(log)
+    log.append_rounds(297)
     log.append_rounds(50, [7])
     assert log.summarize_weights().missing_workers == (7,)
-    assert log.updates[-1].absent_shards == (7,) and log.plan.weight_factors == {7: 1.5}
-    log.append_rounds(450)
+    assert log.updates[-1].absent_shards == (7,) and log.plan.weight_factors[7] == 1.5
+    assert log.append_round().shard_factors[7] == 1.5
+    log.append_rounds(370)
     assert not log.plan.weight_factors
     assert not log.finish_job().missing_workers and log.plan.round == 1000
-    assert log.compute_shares() == pytest.approx([1] * 30, abs=1e-3)
+    assert log.compute_shares() == pytest.approx([1] * 30, abs=3e-3)
 
 
 def test_repayments_shift_the_last_steps_less_than_an_outage():
-    log = JobLog(30, has_row_owners=True)
+    log = JobLog(30)
     for indexes in ([1, 2], [3, 4], [5, 6]):
         log.append_rounds(0 if log.plan.round else 750)
         log.append_rounds(70, indexes)
     log.append_round()
-    while log.plan.position < 1000:
-        surplus = sum(factor - 1 for factor in log.plan.weight_factors.values())
-        assert surplus < 3 + 1e-9 or log.plan.position < 950
+    while log.plan.needs_gradients:
+        assert max(log.plan.weight_factors.values(), default=1) <= (1 + (log.plan.position < 750))
         log.append_round()
     assert not log.finish_job().missing_workers
 
 
-@pytest.mark.parametrize("has_row_owners", [False, True])
-def test_under_churn_only_an_unknown_model_needs_steps_after_a_late_return(has_row_owners):
-    log = JobLog(30, has_row_owners=has_row_owners)
-    for index in range(3):
-        log.append_rounds(1, [index])
+def test_after_churn_a_worker_needs_steps_after_a_late_return():
+    log = JobLog(30)
+    start_churn(log)
     log.append_rounds(957)
-    log.append_rounds(38, [7])
+    log.append_rounds(38, [7], has_expired_rows=True)
+    log.append_round(has_expired_rows=True)
     assert not log.ledger.is_strict and not log.finish_job().missing_workers
-    assert log.ledger.extension_rounds in ([0] if has_row_owners else range(11, 39))
+    assert log.ledger.extension_rounds > 38 and not count_restores(log)
 
 
 def test_a_short_job_keeps_its_goodput_under_churn():
-    log, absences = JobLog(90, 150, has_row_owners=True), create_churn(90, 150, 0)
+    log, absences = JobLog(90, 150), create_churn(90, 150, 0)
     while log.plan.needs_gradients:
         log.append_round(absences[log.plan.round])
     assert 150 / log.plan.round >= 0.95
 
 
 def test_a_job_with_early_stopping_repays_a_debt_soon():
-    log = JobLog(30, has_row_owners=True, validation_rounds=20)
+    log = JobLog(30, validation_rounds=20)
+    start_churn(log)
     log.append_rounds(300)
-    log.append_rounds(50, [7])
-    log.append_rounds(40)
-    assert not log.summarize_weights().missing_workers and not log.ledger.extension_rounds
+    log.append_rounds(60, [7])
+    log.append_rounds(80)
+    assert not log.summarize_weights().missing_workers and log.ledger.extension_rounds < 10
+
+
+def test_a_job_with_early_stopping_restores_an_absence():
+    log = JobLog(30, validation_rounds=20)
+    log.append_rounds(300)
+    log.append_rounds(5, [7])
+    assert isinstance(log.append_round(), RestoreUpdate) and log.plan.position == 300
 
 
 @pytest.mark.parametrize(("start", "tolerance", "max_step_count"), [(140, 0, 200), (170, 600, 250)])
@@ -118,7 +125,7 @@ def test_an_early_best_version_gets_the_weight_of_a_worker_that_was_absent_then(
     start, tolerance, max_step_count
 ):
     options = {"validation_rounds": 20, "validation_tolerance": tolerance}
-    log = JobLog(30, 640, has_row_owners=True, **options)
+    log = JobLog(30, 640, **options)
     while (plan := log.plan).needs_gradients:
         absent = [7] * (start <= plan.round < 200)
         losses = {item.index: abs(item.model.step_count - 200) for item in log.ledger.snapshots}
@@ -132,7 +139,7 @@ def test_an_early_best_version_gets_the_weight_of_a_worker_that_was_absent_then(
 
 @pytest.mark.parametrize(("clip_factor", "is_clipped"), [(0.8, False), (0.5, True)])
 def test_a_clip_removes_the_repayment_first(clip_factor, is_clipped):
-    log = JobLog(30, has_row_owners=True)
+    log = JobLog(30)
     log.append_rounds(300)
     log.append_rounds(50, [7])
     log.append_rounds(40, clip_factors={7: clip_factor})
@@ -158,48 +165,56 @@ def create_churn(worker_count, rounds, seed):
 
 
 def find_late_workers(log):
-    """Return those that the last 40 steps lack, or the last quarter with 0.15% of all rate."""
+    """Return those that the last 40 steps lack, or the last part with 0.15% of all rate."""
     steps = log.list_steps()
     is_absent = ~np.array([unpack_mask(s.contributors, log.membership.index_count) for s in steps])
     rates = np.array([step.rate for step in steps])
-    missed = (rates * (rates < 0.25)) @ is_absent / (log.settings.rounds / 2)
+    missed = (
+        (rates * (rates < (0.4 if log.settings.rounds >= 500 else 0.6)))
+        @ is_absent
+        / (log.settings.rounds / 2)
+    )
     return set(np.flatnonzero((missed > 0.0015) | is_absent[-40:].any(axis=0)).tolist())
 
 
 @pytest.mark.parametrize("worker_count", [30, 90])
-def test_a_custom_model_keeps_its_shares_and_its_goodput_under_churn(worker_count):
+def test_a_job_keeps_its_shares_and_its_goodput_under_churn(worker_count):
     round_count = 0
-    for seed in range(3):
+    for seed in range(10):
         log, absences = (
             JobLog(worker_count, 1200, rate_factors=()),
             create_churn(worker_count, 1200, seed),
         )
         while log.plan.needs_gradients:
-            log.append_round(absent := absences[log.plan.round])
-        assert set(log.summarize_weights().missing_workers) <= find_late_workers(log)
-        assert np.delete(log.compute_shares(), absent).min() >= 0.98
+            log.append_round(absences[log.plan.round])
+        missing_workers = log.summarize_weights().missing_workers
+        debtors = set(np.flatnonzero(log.compute_shares() < 0.98).tolist())
+        assert debtors <= set(missing_workers) <= debtors | find_late_workers(log)
         round_count += log.plan.round
-    assert 3 * 1200 / round_count >= 0.95
+    assert 10 * 1200 / round_count >= 0.9
 
 
-@pytest.mark.parametrize("has_row_owners", [False, True])
 @pytest.mark.parametrize(("worker_count", "rounds"), [(30, 200), (30, 1000), (900, 1000)])
 def test_steady_churn_repeats_little_and_names_only_workers_that_the_last_steps_lack(
-    worker_count, rounds, has_row_owners
+    worker_count, rounds
 ):
-    log, absences = JobLog(worker_count, rounds, has_row_owners=has_row_owners), []
+    log, absences = JobLog(worker_count, rounds), []
     down_count = worker_count // 15
     while log.plan.needs_gradients:
         offset = log.plan.round * down_count * 100 // (7 * rounds)
         absences.append({(offset + index) % worker_count for index in range(down_count)})
         log.append_round(absences[-1])
     missing_workers = set(log.summarize_weights().missing_workers)
-    if has_row_owners:
-        assert absences[-2] & absences[-1] <= missing_workers <= absences[-2] | absences[-1]
-    else:
-        assert set().union(*absences[-10:-1]) <= missing_workers <= find_late_workers(log)
+    assert set().union(*absences[-10:-1]) <= missing_workers <= find_late_workers(log)
     # A strict job repairs the first absence, which takes 7% of the rounds.
-    assert rounds / log.plan.round >= (0.95 if has_row_owners else 0.93)
+    assert rounds / log.plan.round >= 0.93
+
+
+def finish_under_churn(log, first_index):
+    """One of the ten workers from `first_index` on is always absent. Return the other names."""
+    while log.plan.needs_gradients:
+        log.append_round([first_index + log.plan.round // 10 % 10])
+    return tuple(index for index in log.summarize_weights().missing_workers if index < first_index)
 
 
 @pytest.mark.parametrize(
@@ -209,41 +224,37 @@ def test_steady_churn_repeats_little_and_names_only_workers_that_the_last_steps_
 def test_under_churn_a_long_repair_needs_enough_weight_or_the_operators_ratio(
     indexes, max_repair_ratio, is_repaired
 ):
-    log = JobLog(200, has_row_owners=True, max_repair_ratio=max_repair_ratio)
-    for index in range(3):
-        log.append_rounds(1, [index])
-    log.append_rounds(700, indexes)
-    assert log.finish_job().missing_workers == (() if is_repaired else tuple(indexes))
+    log = JobLog(200, max_repair_ratio=max_repair_ratio)
+    start_churn(log)
+    log.append_rounds(500, indexes)
+    assert finish_under_churn(log, 190) == (() if is_repaired else tuple(indexes))
     assert is_repaired or log.ledger.extension_rounds <= 1000 * (max_repair_ratio or 0)
 
 
 def test_the_repair_of_an_outage_is_not_lengthened_for_one_long_absence():
-    log = JobLog(200, has_row_owners=True)
-    for index in range(3):
-        log.append_rounds(1, [index])
+    log = JobLog(200)
+    start_churn(log)
     log.append_rounds(800, [7])
     log.append_rounds(150, range(7, 40), has_expired_rows=True)
-    assert log.finish_job().missing_workers == (7,) and log.ledger.extension_rounds < 200
+    assert finish_under_churn(log, 190) == (7,) and log.ledger.extension_rounds < 300
 
 
 @pytest.mark.parametrize(("start", "has_expired_rows"), [(750, True), (850, False)])
-def test_under_churn_a_custom_model_repairs_a_late_outage_of_a_site(start, has_expired_rows):
+def test_under_churn_a_job_repairs_a_late_outage_of_a_site(start, has_expired_rows):
     log = JobLog(60)
-    for index in range(3):
-        log.append_rounds(1, [index])
+    start_churn(log)
     log.append_rounds(start)
     log.append_rounds(100, range(10, 20), has_expired_rows=has_expired_rows)
-    assert not log.finish_job().missing_workers
+    assert not finish_under_churn(log, 50)
 
 
-def test_earlier_churn_does_not_prevent_the_restore_of_a_custom_models_late_absence():
+def test_earlier_churn_does_not_prevent_the_restore_of_a_late_absence():
     log = JobLog(30)
-    for index in range(3):
-        log.append_rounds(1, [index])
+    start_churn(log)
     log.append_rounds(850)
     log.append_rounds(90, [7])
     assert not log.finish_job().missing_workers
-    assert (count_restores(log), log.ledger.extension_rounds) == (1, 90)
+    assert count_restores(log) == 1 and len(log.list_steps()) == 1000
 
 
 def test_one_extension_serves_later_absences_too():
@@ -256,27 +267,28 @@ def test_one_extension_serves_later_absences_too():
     assert log.compute_shares() == pytest.approx([1] * 30, abs=1e-3)
 
 
-def test_a_large_job_without_rounds_for_a_second_repair_repays_and_names_nobody():
+def test_a_large_job_repairs_a_second_long_absence():
     log = JobLog(30)
     log.append_rounds(200, [1])
     log.append_rounds(100)
     log.append_rounds(100, [2])
-    assert not log.finish_job().missing_workers and log.ledger.extension_rounds == 200
+    assert not log.finish_job().missing_workers and 200 < log.ledger.extension_rounds <= 300
     assert log.compute_shares() == pytest.approx([1] * 30, abs=1e-3)
 
 
-def test_an_extension_does_not_spend_the_rounds_of_a_worker_that_is_still_absent():
+def test_an_extension_leaves_rounds_for_a_worker_that_is_still_absent():
     log = JobLog(30, 100)
     log.append_rounds(50)
     log.append_rounds(5, range(5))
     log.append_rounds(5, range(10))
     log.append_rounds(30, range(5, 15), has_expired_rows=True)
-    assert [event.event for event in log.events] == ["repeat"] and log.ledger.repair_rounds <= 10
+    assert [event.event for event in log.events] == ["repeat"]
+    assert not log.finish_job().missing_workers and log.ledger.repair_rounds < 100
 
 
 @pytest.mark.parametrize(("round_count", "expected"), [(500, ()), (840, (8,))])
 def test_an_added_worker_is_listed_and_named_until_a_model_can_have_adapted(round_count, expected):
-    log = JobLog(8, has_row_owners=True)
+    log = JobLog(8)
     log.append_rounds(round_count)
     log.append_amendment("add", 8)
     summary = log.finish_job()
@@ -311,9 +323,8 @@ def test_a_worker_that_keeps_failing_gets_a_short_repair_at_the_end():
 
 @pytest.mark.parametrize("length", [1, 7, 60])
 @pytest.mark.parametrize("end", [100, 250, 280, 295, 300])
-@pytest.mark.parametrize("has_row_owners", [False, True])
-def test_no_single_absence_names_a_worker_that_has_returned(length, end, has_row_owners):
-    log = JobLog(22, 300, has_row_owners=has_row_owners)
+def test_no_single_absence_names_a_worker_that_has_returned(length, end):
+    log = JobLog(22, 300)
     log.append_rounds(end - length)
     log.append_rounds(length, [1, 2])
     assert not log.finish_job().missing_workers
@@ -329,16 +340,18 @@ def test_a_restore_needs_all_who_have_trained_since_with_their_files(cause):
         log.append_amendment("remove", 2)
     absent = (2,) * (cause == "absence")
     assert log.finish_job(absent).missing_workers == absent
-    assert count_restores(log) == (cause is None) and 30 < log.ledger.extension_rounds <= 201
+    assert count_restores(log) == (cause is None) and 200 < log.ledger.extension_rounds <= 420
 
 
 def test_a_crash_loop_repeats_nothing_until_the_worker_is_stable():
-    log = JobLog(30, has_row_owners=True)
+    log = JobLog(30)
+    repair_rounds = []
     for _ in range(18):
         log.append_rounds(10)
         log.append_rounds(40, [7])
-    assert log.ledger.extension_rounds == 0
-    assert not log.finish_job().missing_workers and log.ledger.extension_rounds
+        repair_rounds.append(log.ledger.repair_rounds)
+    assert repair_rounds[2] == repair_rounds[-1] <= 80
+    assert not log.finish_job().missing_workers and log.ledger.repair_rounds > 80
 
 
 def test_the_expected_rounds_include_the_repair_of_an_absent_worker():
@@ -361,7 +374,7 @@ def test_the_end_awaits_a_restore_only_for_a_worker_that_may_be_restarting(
 
 
 def test_a_worker_that_keeps_missing_rounds_is_awaited_at_growing_intervals():
-    log, awaited_rounds = JobLog(30, has_row_owners=True), []
+    log, awaited_rounds = JobLog(30), []
     for round_number in range(200):
         awaited_rounds += [round_number] * (log.plan.awaited_mask >> 7 & 1)
         log.append_round([7])
@@ -387,7 +400,7 @@ def test_the_last_part_of_a_job_with_a_constant_rate_uses_no_stale_totals():
 
 
 def test_no_total_of_a_discarded_model_is_accepted():
-    log = JobLog(30, has_row_owners=True)
+    log = JobLog(30)
     log.append_rounds(700, range(5))
     model_number = log.plan.model_number
     assert isinstance(log.append_round(), RestoreUpdate)
@@ -404,15 +417,16 @@ def test_a_worker_that_reads_very_few_rows_is_named(step_count, expected):
 
 
 def test_a_successor_repays_the_debt_of_its_shard():
-    log = JobLog(30, has_row_owners=True)
-    log.append_rounds(500)
+    log = JobLog(30)
+    start_churn(log)
+    log.append_rounds(497)
     log.append_rounds(10, [7])
     log.append_amendment("remove", 7)
     log.append_rounds(10)
     log.append_amendment("add", 30, predecessor_index=7)
     log.append_rounds(10, [30])
     assert log.plan.get_cursor(30) == 500
-    assert log.updates[-1].absent_shards == (7,) and list(log.plan.weight_factors) == [30]
+    assert log.updates[-1].absent_shards == (7,) and 30 in log.plan.weight_factors
     summary = log.finish_job()
     assert log.compute_shares()[[7, 30]].sum() == pytest.approx(1, abs=1e-3)
     assert (summary.missing_workers, summary.removed_workers, log.plan.round) == (

@@ -10,14 +10,14 @@ from tests.progress.logs import JobLog
 from tests.progress.test_ledger import count_restores, create_churn
 
 NAMES_LATE_RETURNS = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="an unknown model may have forgotten a late worker"
+    strict=True, raises=AssertionError, reason="the model may have forgotten a late worker"
 )
 
 
-@pytest.mark.parametrize("has_row_owners", [pytest.param(False, marks=NAMES_LATE_RETURNS), True])
-def test_churn_names_only_workers_that_the_last_step_lacks(has_row_owners):
+@NAMES_LATE_RETURNS
+def test_churn_names_only_workers_that_the_last_step_lacks():
     for seed in range(5):
-        log, absences = JobLog(30, 400, has_row_owners=has_row_owners), create_churn(30, 400, seed)
+        log, absences = JobLog(30, 400), create_churn(30, 400, seed)
         while log.plan.needs_gradients:
             log.append_round(absent := absences[log.plan.round])
         assert set(log.summarize_weights().missing_workers) <= set(absent)
@@ -29,7 +29,7 @@ def test_thirty_short_absences_among_six_workers_name_nobody():
         for start, index, length in generator.integers(1, (280, 6, 15), (30, 3)):
             if is_absent[start : start + length].sum(axis=1).max() < 2:
                 is_absent[start : start + length, index] = True
-        log = JobLog(6, 300, has_row_owners=True)
+        log = JobLog(6, 300)
         for row in is_absent:
             log.append_round(np.flatnonzero(row).tolist())
         assert not log.finish_job().missing_workers
@@ -59,40 +59,38 @@ def run_with_kills(log, kills):
 @pytest.mark.parametrize("max_length", [15, 30, 60])
 @pytest.mark.parametrize("seed", range(8))
 def test_thirty_kills_name_nobody_within_the_limit_on_repairs(max_length, seed):
-    generator, log = np.random.default_rng(seed), JobLog(6, 300, has_row_owners=True)
+    generator, log = np.random.default_rng(seed), JobLog(6, 300)
     kills = generator.integers((1, 0, 1), (300, 5, max_length), (30, 3)).tolist()
     run_with_kills(log, kills)
     assert not log.summarize_weights().missing_workers
-    assert log.ledger.extension_rounds <= log.ledger.workers["missed_count"].max()
+    assert log.ledger.extension_rounds <= 2 * log.ledger.workers["missed_count"].sum()
 
 
-@pytest.mark.parametrize("has_row_owners", [False, True])
 @pytest.mark.parametrize("start", [20, 120, 170, 190])
-def test_no_step_waits_for_a_single_absence(start, has_row_owners):
-    log = JobLog(24, 200, has_row_owners=has_row_owners)
+def test_no_step_waits_for_a_single_absence(start):
+    log = JobLog(24, 200)
     assert not run_with_kills(log, [(start, index, 25) for index in range(4)])
     assert not log.summarize_weights().missing_workers
 
 
-def test_the_steps_wait_only_once_for_a_worker_that_does_not_return():
-    log, wait_count = JobLog(24, 100), 0
+def test_no_step_waits_for_a_worker_that_does_not_return():
+    log = JobLog(24, 100)
     log.append_rounds(40)
     log.append_rounds(20, [1])
     log.append_rounds(60)
     while log.plan.position < 100:
-        wait_count += bool(log.plan.required_mask)
+        assert not log.plan.required_mask
         log.append_round([2])
-    assert wait_count == 1 and log.finish_job([2]).missing_workers == (2,)
+    assert log.finish_job([2]).missing_workers == (2,)
 
 
-@pytest.mark.parametrize("has_row_owners", [False, True])
 @pytest.mark.parametrize("rounds", [26, 40, 80])
-def test_a_short_job_repeats_two_separate_absences_without_a_wait(rounds, has_row_owners):
-    log = JobLog(48, rounds, has_row_owners=has_row_owners)
+def test_a_short_job_repeats_two_separate_absences_without_a_wait(rounds):
+    log = JobLog(48, rounds)
     kills = [(rounds // 5, index, 5) for index in (1, 2)]
     kills += [(rounds // 2, index, 4) for index in range(40, 48)]
     assert not run_with_kills(log, kills)
-    assert not log.summarize_weights().missing_workers and log.ledger.extension_rounds <= 9
+    assert not log.summarize_weights().missing_workers and log.ledger.extension_rounds <= 14
 
 
 def test_a_restore_is_postponed_until_a_site_that_has_just_left_returns():

@@ -9,10 +9,8 @@ from tests.progress.logs import JobLog
 ROUNDS, RATE = "training.rounds", "training.learning_rate"
 
 
-def create_continuous_log(worker_count=6, has_row_owners=True):
-    log = JobLog(
-        worker_count, 1, is_continuous=True, decay_rounds=100, has_row_owners=has_row_owners
-    )
+def create_continuous_log(worker_count=6):
+    log = JobLog(worker_count, 1, is_continuous=True, decay_rounds=100)
     log.settings = log.settings.apply_overrides({ROUNDS: MAX_ROUNDS})
     return log
 
@@ -56,14 +54,14 @@ def test_a_second_finish_does_not_move_the_end():
     assert log.plan.round == 140
 
 
-def test_a_restore_of_a_later_position_than_the_new_end_finishes_there():
-    log = JobLog()
+def test_a_restore_of_a_later_position_than_the_new_end_finishes_after_a_decay():
+    log = JobLog(decay_rounds=30)
     log.append_rounds(140)
     log.append_amendment("restore", checkpoint_index=64)
     log.append_amendment("set", overrides={ROUNDS: 100})
     log.append_amendment("restore", checkpoint_index=128)
     finish_job(log)
-    assert log.plan.position == 128
+    assert log.plan.position == 128 + 30
 
 
 def test_only_more_rounds_reopen_a_finished_job():
@@ -106,7 +104,7 @@ def test_a_changed_limit_decides_on_the_repair_of_a_present_absence(ratio, missi
 
 
 def test_a_debt_from_a_higher_rate_is_repaid_or_named():
-    log = JobLog(rounds=1000, has_row_owners=True)
+    log = JobLog(rounds=1000)
     log.append_rounds(100)
     log.append_rounds(50, absent=[2])
     log.append_amendment("set", overrides={RATE: 0.25})
@@ -117,7 +115,7 @@ def test_a_debt_from_a_higher_rate_is_repaid_or_named():
 
 
 @pytest.mark.parametrize("worker_count", [3, 40])
-@pytest.mark.parametrize("absent_count", [50, 300])
+@pytest.mark.parametrize("absent_count", [300, 500])
 def test_a_continuous_worker_has_its_weight_after_as_many_steps_as_it_missed(
     worker_count, absent_count
 ):
@@ -145,12 +143,12 @@ def test_a_continuous_worker_has_its_weight_once_it_has_been_back_for_the_window
     assert log.summarize_weights().missing_workers == ()
 
 
-def test_the_weight_in_an_unknown_model_is_that_in_its_average_until_the_result():
-    log = create_continuous_log(has_row_owners=False)
+def test_the_weight_in_a_continuous_model_is_that_in_its_average_until_the_result():
+    log = create_continuous_log()
     log.append_rounds(1000)
     log.append_rounds(40, absent=[1])
     log.append_rounds(80)
-    expected = 1 - (1 - 0.98**40) * 0.98**80
+    expected = 1 - 4 * (1 - 0.98**40) * 0.98**80
     assert log.summarize_weights().applied_weights[1] == pytest.approx(expected)
     log.append_amendment("set", overrides={ROUNDS: 1130})
     assert finish_job(log).missing_workers == ()
@@ -168,10 +166,10 @@ def test_a_finish_names_a_worker_that_has_just_returned_and_repeats_no_round():
 def test_a_successor_takes_over_the_missed_steps_of_a_continuous_worker():
     log = create_continuous_log()
     log.append_rounds(200)
-    log.append_rounds(100, absent=[5])
+    log.append_rounds(300, absent=[5])
     log.append_amendment("remove", 5)
     log.append_amendment("add", 6, predecessor_index=5)
-    log.append_rounds(90)
+    log.append_rounds(290)
     assert log.summarize_weights().missing_workers == (6,)
     log.append_rounds(10)
     assert log.summarize_weights().missing_workers == ()

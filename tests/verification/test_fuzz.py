@@ -17,8 +17,6 @@ from tests.verification.stored_cases import check_stored_case, list_case_names
 
 OPEN_CASES = {
     "9100112": "with overlap, the final model still oscillates",
-    "9101191": "an unnamed weight is 19% low after a repayment",
-    "720041": "an extension repeats without reducing the need",
 }
 
 

@@ -26,15 +26,12 @@ WEIGHT_TOLERANCE = 1 - LIMITED_WEIGHT
 TARGET_TOLERANCE = WEIGHT_TOLERANCE / 2
 # Near convergence, an adaptive optimizer follows the latest rounds however small its rate is.
 RECENT_DISCOUNT = 0.1
-# A step is part of an outage if it lacks more than this fraction of the objective's weight.
+# In an outage, more than this fraction of the objective's weight leaves together.
 OUTAGE_FRACTION = 0.1
-# The part of the rate that a worker may miss, if it repays that. An adaptive optimizer normalizes a
-# repayment again on the parameters that only one shard trains.
-MAX_MISSED_FRACTION = 0.5
-# Under churn, this part of an absence counts in a model that may shrink a worker's own parameters.
-_UNPROTECTED_ERROR = 1 / 4
 # The time constant of `deficit` is this part of the job at the peak learning rate.
 _MEMORY_FRACTION = 0.01
+# With momentum, Adam oscillates for this many steps at that rate, if the job is long enough.
+_MIN_MEMORY, _MAX_MEMORY_FRACTION = 5, 0.025
 
 ACCOUNT_TYPE = np.dtype(
     [
@@ -45,12 +42,14 @@ ACCOUNT_TYPE = np.dtype(
         ("absent_count", "<i8"),  # The steps since then.
         ("debt", "<f8"),  # In the unit of `ModelProgress.share`.
         ("missed_count", "<i8"),  # The steps that it has missed.
-        ("missed_rate", "<f8"),  # The sum of their rates.
+        ("missed_rate", "<f8"),  # The sum of their rates, and of extensions before it was expected.
+        ("initial_share", "<f8"),  # `ModelProgress.share` before it was expected.
+        ("initial_rate", "<f8"),  # `ModelProgress.scheduled_rate` before that.
         ("deficit", "<f8"),  # Discounted in proportion to the learning rate.
-        ("unprotected_deficit", "<f8"),  # As `deficit`, for all absences from such a model.
         ("recent_deficit", "<f8"),  # Discounted by `RECENT_DISCOUNT` in each step.
         ("initial_deficit", "<f8"),  # As `deficit`, for the steps before it was expected.
         ("average_deficit", "<f8"),  # Its absence from the moving average of a continuous job.
+        ("row_deficit", "<f8"),  # The mean part of the median's minibatches that its steps lack.
         ("present_seconds", "<f8"),  # In such a job, the time of its steps since its last absence.
         ("clipped_weight", "<f8"),  # A moving average of what the clip has removed.
         ("clipped_rate", "<f8"),  # The same as a sum of rates, and not discounted.
@@ -98,21 +97,31 @@ class ModelProgress(Struct, frozen=True, array_like=True):
         return self.scheduled_rate / self.scheduled_factor if self.scheduled_rate else 1.0
 
     def find_debtors(self) -> Flags:
-        is_debtor: Flags = self.accounts["debt"] > WEIGHT_TOLERANCE * self.share
+        shares = self.share - self.accounts["initial_share"]
+        is_debtor: Flags = self.accounts["debt"] > WEIGHT_TOLERANCE * shares
         return is_debtor
 
     def copy_accounts(self, row_count: int = 0) -> Table:
         return copy_table(self.account_bytes, ACCOUNT_TYPE, row_count)
 
 
-def _compute_memory(settings: ProtocolSettings) -> float:
+def compute_memory(settings: ProtocolSettings) -> float:
     """Return the time constant of `deficit`, as a sum of the schedule's factors."""
-    return max(2, _MEMORY_FRACTION * settings.horizon_rounds)
+    rounds = settings.horizon_rounds
+    return max(2, min(_MIN_MEMORY, _MAX_MEMORY_FRACTION * rounds), _MEMORY_FRACTION * rounds)
+
+
+def compute_decay(time_constant_count: float) -> float:
+    """Return at least `exp(-time_constant_count)`, with portable bits."""
+    decay = 1 / (1 + min(time_constant_count, 32) / 1024)
+    for _ in range(10):
+        decay *= decay
+    return decay
 
 
 def find_decay_position(ratio: float, recent_ratio: float, settings: ProtocolSettings) -> int:
     """Return the last position from which the two deficits fall by these ratios."""
-    factor_sum = _bound_logarithm(ratio) * _compute_memory(settings)
+    factor_sum = _bound_logarithm(ratio) * compute_memory(settings)
     position = find_position(settings, factor_sum) if factor_sum else settings.rounds
     step_count = math.ceil(_bound_logarithm(recent_ratio) / RECENT_DISCOUNT)
     return max(0, min(position, settings.rounds - step_count))
@@ -125,6 +134,7 @@ def amend_accounts(model: ModelProgress, amendment: Amendment, row_count: int) -
         accounts["first_round"][index] = accounts["last_round"][index] = 0
     elif amendment.action == "add":
         accounts["initial_deficit"][index] = model.step_count > 0
+        _exclude_steps(accounts, index, model)
     return replace(model, account_bytes=accounts.tobytes())
 
 
@@ -139,9 +149,6 @@ def record_step(
     round_sum: RoundSum,
     next_round: int,
     settings: ProtocolSettings,
-    *,
-    is_strict: bool,
-    ignores_late_returns: bool,
 ) -> ModelProgress:
     accounts, (is_contributing, is_absent, step_counts) = model.copy_accounts(), participation
     rate, factor = round_sum.rate, compute_factor(settings, model.position)
@@ -154,36 +161,23 @@ def record_step(
     accounts["absent_count"] = (accounts["absent_count"] + 1) * is_absent
     share = rate / round_sum.weight
     clip_factors = _repay_debts(accounts, round_sum, share)
-    memory = _compute_memory(settings)
+    _record_rows(accounts, participation, round_sum, settings)
+    memory = compute_memory(settings)
     # The clip varies from step to step, so its average is as long as that of momentum, if it fits.
     discount = factor / max(memory, min(1 / RECENT_DISCOUNT, RECENT_DISCOUNT * settings.rounds))
     # A step with fewer workers gives each of them more.
     mean_share = model.mean_share * (1 - discount) + discount / round_sum.weight
     discount /= round_sum.weight * mean_share
     recent_discount = max(RECENT_DISCOUNT, discount)
-    _discount_values(accounts["clipped_weight"], discount)
-    for name in ("deficit", "unprotected_deficit", "initial_deficit"):
-        _discount_values(accounts[name], factor / memory)
-    _discount_values(accounts["recent_deficit"], recent_discount)
+    discount_values(accounts["clipped_weight"], discount)
+    for name in ("deficit", "initial_deficit"):
+        discount_values(accounts[name], factor / memory)
+    discount_values(accounts["recent_deficit"], recent_discount)
     for index, clip_factor in clip_factors.items():
         accounts["clipped_weight"][index] += discount * (1 - clip_factor)
         accounts["clipped_rate"][index] += rate * (1 - clip_factor)
-    if np.count_nonzero(is_contributing) < len(accounts):
-        absent_weight = sum_weights(workers, is_absent & workers["is_member"])
-        fraction = absent_weight / (absent_weight + sum_weights(workers, is_contributing) or 1.0)
-        # The loss from a shift of the shared parameters grows with the square of that fraction.
-        min_error = (not settings.has_row_owners) * _UNPROTECTED_ERROR
-        error = min(1.0, max(min_error, 2 * fraction * fraction)) * (fraction > OUTAGE_FRACTION)
-        accounts["initial_deficit"] += factor / memory * ~workers["is_expected"]
-        accounts["debt"] += share * is_absent
-        accounts["missed_count"] += is_absent
-        accounts["missed_rate"] += rate * is_absent
-        accounts["deficit"] += factor / memory * (1.0 if is_strict else error) * is_absent
-        accounts["unprotected_deficit"] += factor / memory * min_error * is_absent
-        recent_error = error if ignores_late_returns else 1.0
-        accounts["recent_deficit"] += recent_discount * recent_error * is_absent
-    return ModelProgress(
-        accounts.tobytes(),
+    following = ModelProgress(
+        b"",
         position=model.position + 1,
         max_position=model.max_position + is_scheduled,
         step_count=model.step_count + 1,
@@ -194,6 +188,37 @@ def record_step(
         mean_share=mean_share,
         best_indexes=model.best_indexes,
     )
+    if np.count_nonzero(is_contributing) < len(accounts):
+        accounts["initial_deficit"] += factor / memory * ~workers["is_expected"]
+        accounts["debt"] += share * is_absent
+        accounts["missed_count"] += is_absent
+        accounts["missed_rate"] += rate * is_absent
+        accounts["deficit"] += factor / memory * is_absent
+        accounts["recent_deficit"] += recent_discount * is_absent
+        _exclude_steps(accounts, ~workers["is_expected"], following)
+    return replace(following, account_bytes=accounts.tobytes())
+
+
+def _exclude_steps(accounts: Table, selection: Flags | int, model: ModelProgress) -> None:
+    """Measure the absences of the selected workers only against the steps after `model`."""
+    accounts["initial_share"][selection] = model.share
+    accounts["initial_rate"][selection] = model.scheduled_rate
+    accounts["missed_rate"][selection] = model.extension_rate
+
+
+def _record_rows(
+    accounts: Table, participation: Participation, round_sum: RoundSum, settings: ProtocolSettings
+) -> None:
+    """Compare each contributor with those of the same step, because the settings can change."""
+    deficits, (is_contributing, _, step_counts) = accounts["row_deficit"], participation
+    if not (round_sum.step_counts or np.count_nonzero(deficits)):
+        return
+    if not (median_count := np.median(step_counts[is_contributing])):
+        return
+    span = settings.decay_rounds if settings.is_continuous else math.inf
+    changes = (1 - step_counts / median_count - deficits) / accounts["step_count"].clip(1, span)
+    deficits += changes * is_contributing
+    deficits *= np.abs(deficits) > 1e-9
 
 
 def _repay_debts(accounts: Table, round_sum: RoundSum, share: float) -> dict[int, float]:
@@ -208,7 +233,7 @@ def _repay_debts(accounts: Table, round_sum: RoundSum, share: float) -> dict[int
     return clip_factors
 
 
-def _discount_values(values: NDArray[np.float64], discount: float) -> None:
+def discount_values(values: NDArray[np.float64], discount: float) -> None:
     """A subnormal number is slow, and some libraries make the processor flush it to zero."""
     if np.count_nonzero(values):
         values *= (values > 1e-9) * (1 - discount)

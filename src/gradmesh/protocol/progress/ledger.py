@@ -6,24 +6,19 @@ from typing import NamedTuple
 
 import numpy as np
 from msgspec import Struct, msgpack
-from msgspec.structs import replace
 
 from gradmesh.arrays import Buffer
 from gradmesh.protocol.consensus.members import Membership
-from gradmesh.protocol.progress import participation, stopping
-from gradmesh.protocol.progress.accounts import ModelProgress
+from gradmesh.protocol.progress import participation
+from gradmesh.protocol.progress.accounts import ACCOUNT_TYPE, ModelProgress
 from gradmesh.protocol.progress.participation import WORKER_TYPE
 from gradmesh.protocol.progress.retention import Snapshot
-from gradmesh.protocol.progress.schedule import sum_remaining_factors
 from gradmesh.protocol.progress.tables import Table
 from gradmesh.protocol.wire.entries import CheckpointId
 from gradmesh.protocol.wire.masks import decode_mask, encode_mask, pack_mask
 from gradmesh.protocol.wire.plans import PlannedCheckpoint, RoundPlan
 from gradmesh.protocol.wire.settings import Overrides, ProtocolSettings
 from gradmesh.protocol.wire.signatures import decode_statement
-
-# After this many separate departures, a job expects further ones.
-_MIN_CHURN_COUNT = 3
 
 
 class Ledger(Struct, kw_only=True, dict=True):
@@ -37,19 +32,21 @@ class Ledger(Struct, kw_only=True, dict=True):
         failed_index: The first entry whose sum is not that of its totals, or 0.
         failed_restore_version: The latest amendment whose checkpoint was not retained, or 0.
         restore_indexes: The checkpoints before departures, to which a repair may return.
+        min_restore_index: No repair returns to an earlier checkpoint, because rows or settings have
+            changed since.
         restored_indexes: The checkpoint that each restore in the retained log has loaded.
         periodic_index: The newest checkpoint that serves to shorten the log, or the result.
         stripe_count: The size of the log since then.
         departure_count: The checkpoints that departures have caused, less those that the log's
             growth has allowed since.
-        incomplete_step_count: The steps that have lacked a member, also discarded ones.
-        churn_count: The steps at which members have left. Without row owners, it is the highest
-            `overlap_count` so far.
-        overlap_count: Those at which a few members have left, since a step had all of them.
-        is_strict: Whether a worker needs its missed steps too, and not only their share.
+        incomplete_step_count: The steps that have lacked a live member, also discarded ones.
+        overlap_count: The steps at which a few members have left, since `complete_round`.
+        complete_round: The round after the latest step that had all live members.
+        outage_deficit: As `deficit`, for the part of the weight that outages have lacked.
+        is_strict: Whether the job has never had churn.
+        probe_round: The round since which the job adds steps to see if its churn has ended, or 0.
         contributors: Those of the entry, if it is a step.
         required: The workers for which the next round waits up to the start timeout.
-        timed_out: Those that have missed such a round. No step waits for them again.
         has_result: Whether the model is final, certified or not.
         has_unverified_weights: Whether the log starts after steps whose contributors are unknown.
         overrides: Those of the amendments, and the rounds after a "finish". No restore undoes them.
@@ -72,18 +69,20 @@ class Ledger(Struct, kw_only=True, dict=True):
     failed_index: int = 0
     failed_restore_version: int = 0
     restore_indexes: tuple[int, ...] = ()
+    min_restore_index: int = 0
     restored_indexes: dict[int, int] = {}
     periodic_index: int = 0
     stripe_count: int = 0
     departure_count: int = 0
     incomplete_step_count: int = 0
-    churn_count: int = 0
     overlap_count: int = 0
+    complete_round: int = 0
+    outage_deficit: float = 0.0
     contributors: bytes = b""
     required: bytes = b""
-    timed_out: bytes = b""
     weight_factors: dict[int, float] = {}
     is_strict: bool = True
+    probe_round: int = 0
     needs_validation: bool = False
     has_result: bool = False
     has_unverified_weights: bool = False
@@ -92,19 +91,6 @@ class Ledger(Struct, kw_only=True, dict=True):
     @property
     def workers(self) -> Table:
         return np.frombuffer(self.worker_bytes, WORKER_TYPE)
-
-    @property
-    def has_churn(self) -> bool:
-        return self.churn_count >= _MIN_CHURN_COUNT
-
-    @property
-    def has_steady_churn(self) -> bool:
-        """Whether some member has always just returned, so that no repair of that would end."""
-        return min(self.churn_count, self.overlap_count) >= _MIN_CHURN_COUNT
-
-    def ignores_late_returns(self, settings: ProtocolSettings) -> bool:
-        """A model with row owners does not forget a worker. Under churn, the job relies on that."""
-        return settings.has_row_owners and self.has_churn
 
     @property
     def model_position(self) -> int:
@@ -146,6 +132,7 @@ class StepUpdate(NamedTuple):
     position: int
     absent_shards: tuple[int, ...]
     overrides: Overrides
+    shard_factors: Mapping[int, float] = {}
 
 
 class RestoreUpdate(NamedTuple):
@@ -156,77 +143,18 @@ class RestoreUpdate(NamedTuple):
 
 def create_ledger(settings: ProtocolSettings, membership: Membership) -> Ledger:
     """Return the ledger of the job's initial state and members."""
-    return resume_ledger(settings, membership.copy_version(0), 0)
-
-
-def resume_ledger(
-    settings: ProtocolSettings,
-    membership: Membership,
-    entry_index: int,
-    *,
-    round_number: int = 0,
-    position: int = 0,
-    cursors: Mapping[int, int] | None = None,
-    applied_weights: Mapping[int, float] | None = None,
-    clipped_workers: Mapping[int, float] | None = None,
-    debts: Mapping[int, float] | None = None,
-    absent_counts: Mapping[int, int] | None = None,
-    extension_rounds: int = 0,
-    selected_position: int | None = None,
-    is_finished: bool = False,
-    has_unverified_weights: bool = False,
-) -> Ledger:
-    """Return the ledger of a log that starts at `entry_index`, after all of `membership`.
-
-    Args:
-        cursors: A worker whose cursor is above 0 has trained, also if it is no member.
-        applied_weights: As in `WeightSummary`, like `clipped_workers`. The default is 1.
-        debts: The part of the learning rate so far that each worker has missed, in any rounds.
-        absent_counts: The length of each absence that has not ended.
-        selected_position: That of a finished job's model, if it is an earlier version.
-    """
+    membership = membership.copy_version(0)
     workers = np.zeros(membership.index_count, WORKER_TYPE)
     for index in membership.members:
         participation.add_member(workers, index, membership)
-    factor_sum = sum_remaining_factors(settings, 0) - sum_remaining_factors(settings, position)
-    mean_share = (position > 0) / len(membership.members)
-    model = ModelProgress(b"", position, position, position, factor_sum, factor_sum)
-    model = replace(model, share=factor_sum * mean_share, mean_share=mean_share)
-    accounts = model.copy_accounts(len(workers))
-    for index, cursor in (cursors or {}).items():
-        accounts["cursor"][index] = cursor
-    for index, fraction in (clipped_workers or {}).items():
-        accounts["clipped_weight"][index] = 1 - fraction
-    for index, weight in (applied_weights or {}).items():
-        accounts["deficit"][index] = max(0, 1 - weight - accounts["clipped_weight"][index])
-    for index, debt in (debts or {}).items():
-        accounts["debt"][index] = debt * model.share
-        accounts["missed_rate"][index] = debt * factor_sum
-    for index, count in (absent_counts or {}).items():
-        accounts["absent_count"][index] = count
-    workers["missed_count"] = (accounts["debt"] > 0) * position
-    has_trained = accounts["cursor"] > 0
-    accounts["first_round"], accounts["last_round"] = has_trained, has_trained * round_number
-    accounts["step_count"] = accounts["cursor"] // settings.local_steps
-    accounts["missed_count"] = np.maximum(0, position - accounts["step_count"])
-    workers["has_rows"] |= has_trained
-    workers["is_empty"] &= ~has_trained
-    workers["is_expected"] = (workers["is_member"] | has_trained) & ~workers["is_empty"]
-    model = replace(model, account_bytes=accounts.tobytes(), selected_position=selected_position)
+    workers["is_expected"] = workers["is_member"] & ~workers["is_empty"]
+    model = ModelProgress(np.zeros(len(workers), ACCOUNT_TYPE).tobytes())
     return Ledger(
         model=model,
         worker_bytes=workers.tobytes(),
-        snapshots=(Snapshot(entry_index, round_number, model),),
-        membership_version=membership.version,
-        round=round_number,
-        extension_rounds=extension_rounds,
-        remaining_rounds=settings.rounds - position,
-        periodic_index=entry_index,
-        required=b"" if is_finished else encode_mask(pack_mask(workers["is_member"])),
-        needs_validation=not is_finished and stopping.is_validation_due(settings, position),
-        is_strict=is_finished or not settings.has_row_owners,
-        has_result=is_finished,
-        has_unverified_weights=has_unverified_weights,
+        snapshots=(Snapshot(0, 0, model),),
+        remaining_rounds=settings.rounds,
+        required=encode_mask(pack_mask(workers["is_member"])),
     )
 
 

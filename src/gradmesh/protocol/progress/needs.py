@@ -1,82 +1,104 @@
-"""How much of the schedule the returned workers need, to end with their weights."""
+"""How much of its weight each worker lacks, now or after further steps.
+
+The result names a worker, and the job repairs its absence, by the same `Shortfalls`.
+"""
+
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from gradmesh.protocol.progress.accounts import (
-    MAX_MISSED_FRACTION,
-    OUTAGE_FRACTION,
-    WEIGHT_TOLERANCE,
-    find_decay_position,
-    sum_weights,
+    RECENT_DISCOUNT,
+    ModelProgress,
+    compute_decay,
+    compute_memory,
 )
-from gradmesh.protocol.progress.ledger import Ledger
 from gradmesh.protocol.progress.repayment import RepaymentPlanner
-from gradmesh.protocol.progress.schedule import find_position, sum_remaining_factors
+from gradmesh.protocol.progress.schedule import sum_last_factors, sum_remaining_factors
 from gradmesh.protocol.progress.tables import Flags, Table
 from gradmesh.protocol.wire.settings import ProtocolSettings
 
+# Under churn, a worker may miss this part of the rate, if it repays that. An adaptive optimizer
+# normalizes a repayment again on the parameters that only one shard trains.
+_EXCUSED_FRACTION = 0.5
+# This part of `deficit` counts in a job that has had churn, while it lacks a member.
+CHURN_DEFICIT_FACTOR = 0.25
 
-class ScheduleNeeds:
-    """A worker's *need* is a sum of the schedule's factors. Its deficits need one to decay, too."""
 
-    def __init__(
-        self, ledger: Ledger, workers: Table, is_present: Flags, settings: ProtocolSettings
-    ) -> None:
-        self._model, self._is_strict = ledger.model, ledger.is_strict
-        self._workers, self._settings = workers, settings
-        self._repayment = RepaymentPlanner(ledger, workers, is_present, settings)
+class Forecast(NamedTuple):
+    """The effect of further steps that have all workers. The default is that of none.
 
-    def find_position(
-        self, is_claimant: Flags, tolerance: float, max_step_count: int, *, is_minimal: bool = False
-    ) -> int:
-        """Return the last position from which the schedule brings all within `tolerance`.
+    Attributes:
+        decay: The part of `deficit` that they leave, as `recent_decay` is of `recent_deficit`.
+        repaid_shares: The most that each worker can repay in them.
+    """
 
-        `max_step_count` limits the steps for `recent_deficit`. With `is_minimal`, a strict job
-        needs only as much as names no claimant.
-        """
-        settings, accounts = self._settings, self._model.accounts
-        # A deficit only decays, so only a strict job pays for a margin.
-        is_strict = self._is_strict and not is_minimal
-        max_deficit = tolerance if is_strict else WEIGHT_TOLERANCE
-        deficits = np.array([accounts["deficit"], accounts["recent_deficit"]])
-        deficits = deficits.max(axis=1, initial=0, where=is_claimant)
-        ratio, recent_ratio = (deficits / max_deficit * (deficits > WEIGHT_TOLERANCE)).tolist()
-        need = self._compute_needs(tolerance, is_strict).max(initial=0, where=is_claimant)
-        return min(
-            find_position(settings, need) if need > 0 else settings.rounds,
-            find_decay_position(ratio, 0, settings),
-            max(find_decay_position(0, recent_ratio, settings), settings.rounds - max_step_count),
-        )
+    share: float = 0.0
+    scheduled_rate: float = 0.0
+    extension_rate: float = 0.0
+    decay: float = 1.0
+    recent_decay: float = 1.0
+    repaid_shares: NDArray[np.float64] | float = 0.0
 
-    def find_outliers(self, is_present: Flags, round_count: int) -> Flags:
-        """Select the neediest workers, up to 2% of the weight, that `round_count` cannot repair."""
-        needs = self._compute_needs(WEIGHT_TOLERANCE, False) * is_present
-        limit = sum_remaining_factors(self._settings, max(0, self._model.position - round_count))
-        if needs.max() > limit:
-            order = np.argsort(-needs, kind="stable")
-            weights = (self._workers["objective_weight"] * self._workers["is_member"])[
-                order
-            ].cumsum()
-            limit = max(limit, needs[order[weights.searchsorted(WEIGHT_TOLERANCE * weights[-1])]])
-        return needs > limit
 
-    def has_major_need(self, is_claimant: Flags) -> bool:
-        """Return whether a claimant would lack over 10%, or the claimants have had an outage."""
-        model, workers = self._model, self._workers
-        available = sum_remaining_factors(self._settings, model.position)
-        available = max(available, self._repayment.unused_factor_sum)
-        if (self._compute_needs(OUTAGE_FRACTION, False)[is_claimant] > available).any():
-            return True
-        weight = sum_weights(workers, is_claimant & (model.accounts["deficit"] > WEIGHT_TOLERANCE))
-        return weight > OUTAGE_FRACTION * sum_weights(workers, workers["is_member"])
+class Shortfalls(NamedTuple):
+    """The part of each worker's weight that a model lacks, if it forgets never, slowly or fast."""
 
-    def _compute_needs(self, tolerance: float, is_strict: bool) -> NDArray[np.float64]:
-        """Return the larger of that for the debt and that for the worker's own steps."""
-        model, excused = self._model, (not is_strict) * MAX_MISSED_FRACTION
-        unscheduled = sum_remaining_factors(self._settings, model.max_position)
-        excess = (model.accounts["missed_rate"] - model.extension_rate) / model.peak_rate
-        excess -= (tolerance + excused) * (model.scheduled_factor + unscheduled)
-        needs = self._repayment.compute_factor_sums(tolerance)
-        needs += self._repayment.unused_factor_sum * (needs > 0)
-        return needs.clip((excess + unscheduled) * (excess > 0))
+    lasting: NDArray[np.float64]
+    slow: NDArray[np.float64]
+    recent: NDArray[np.float64]
+
+    @property
+    def largest(self) -> NDArray[np.float64]:
+        shortfalls: NDArray[np.float64] = np.maximum.reduce(self)
+        return shortfalls
+
+
+def compute_shortfalls(
+    model: ModelProgress, forecast: Forecast, *, is_strict: bool, is_complete: bool
+) -> Shortfalls:
+    """`is_complete` is the result of `has_all_members`."""
+    accounts = model.accounts
+    missed_rates = accounts["missed_rate"] - model.extension_rate - forecast.extension_rate
+    rates = model.scheduled_rate - accounts["initial_rate"] + forecast.scheduled_rate
+    missed_fractions = missed_rates / np.where(rates > 0, rates, 1.0)
+    factor = 1.0 if is_strict or is_complete else CHURN_DEFICIT_FACTOR
+    return Shortfalls(
+        np.maximum(
+            compute_debt_fractions(model, forecast),
+            missed_fractions - (not is_strict) * _EXCUSED_FRACTION,
+        ),
+        accounts["deficit"] * (factor * forecast.decay),
+        accounts["recent_deficit"] * forecast.recent_decay,
+    )
+
+
+def compute_debt_fractions(model: ModelProgress, forecast: Forecast) -> NDArray[np.float64]:
+    """Return each debt as a fraction of the worker's share since its first step."""
+    shares = model.share - model.accounts["initial_share"] + forecast.share
+    debts = model.accounts["debt"] - forecast.repaid_shares
+    fractions: NDArray[np.float64] = debts / np.where(shares > 0, shares, 1.0)
+    return fractions.clip(0, 1)
+
+
+def has_all_members(workers: Table, is_absent: Flags) -> bool:
+    """Otherwise the result names a worker anyway, and so reports no success."""
+    return not (workers["is_member"] & is_absent).any()
+
+
+def create_forecast(
+    model: ModelProgress, added_rounds: int, repayment: RepaymentPlanner, settings: ProtocolSettings
+) -> Forecast:
+    """Cover the rest of the schedule after an extension, which may repeat all of it."""
+    step_count = settings.rounds - model.position + added_rounds
+    factor_sum = sum_last_factors(settings, step_count)
+    scheduled_sum = sum_remaining_factors(settings, model.max_position)
+    return Forecast(
+        share=factor_sum * repayment.unit_share,
+        scheduled_rate=scheduled_sum * model.peak_rate,
+        extension_rate=(factor_sum - scheduled_sum) * model.peak_rate,
+        decay=compute_decay(factor_sum / compute_memory(settings)),
+        recent_decay=compute_decay(step_count * RECENT_DISCOUNT),
+        repaid_shares=repayment.compute_repayable_shares(step_count),
+    )

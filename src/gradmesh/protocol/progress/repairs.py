@@ -1,29 +1,37 @@
 """When a job restores a checkpoint or extends its schedule, because repayment does not suffice.
 
 A restore discards the steps of an absence, and is exact. An extension keeps them, and serves all
-workers at once. journal/absence-rules.md compares the alternatives.
+workers at once. journal/one-rule-for-forgetting.md compares the alternatives.
 """
 
-from collections.abc import Iterator, Sequence
+from bisect import bisect_left
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from itertools import zip_longest
+from typing import NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
+from numpy.typing import NDArray
 
+from gradmesh.protocol.progress import churn
 from gradmesh.protocol.progress.accounts import (
     TARGET_TOLERANCE,
     WEIGHT_TOLERANCE,
     ModelProgress,
-    find_decay_position,
+    sum_weights,
 )
 from gradmesh.protocol.progress.ledger import Ledger
-from gradmesh.protocol.progress.needs import ScheduleNeeds
-from gradmesh.protocol.progress.participation import find_reliable_workers, is_small_job
-from gradmesh.protocol.progress.retention import Snapshot
-from gradmesh.protocol.progress.schedule import (
-    count_last_part_rounds,
-    sum_remaining_factors,
+from gradmesh.protocol.progress.needs import (
+    CHURN_DEFICIT_FACTOR,
+    Shortfalls,
+    compute_shortfalls,
+    create_forecast,
+    has_all_members,
 )
+from gradmesh.protocol.progress.participation import find_reliable_workers, is_small_job
+from gradmesh.protocol.progress.repayment import RepaymentPlanner
+from gradmesh.protocol.progress.retention import Snapshot
+from gradmesh.protocol.progress.schedule import count_last_part_rounds, sum_remaining_factors
 from gradmesh.protocol.progress.tables import Flags, Table
 from gradmesh.protocol.wire.settings import ProtocolSettings
 
@@ -31,36 +39,31 @@ from gradmesh.protocol.wire.settings import ProtocolSettings
 _MAX_REPAIR_RATIO = 2.0
 # Under churn, repairs that gain little add at most this part of them.
 _MINOR_REPAIR_RATIO = 0.05
-# Repayment ends 42 steps before the job, so a job of at most twice that must repeat each absence.
-_MAX_SHORT_JOB_ROUNDS = 84
 # One extension adds at most this many steps for `recent_deficit`.
 _MAX_SETTLING_STEPS = 20
 # A model that forgets slowly overweights a worker that repays more of the remaining rate than this.
 _MAX_EXTENDED_FRACTION = 0.25
-# Early stopping may select a version before a debt above this part of a share is repaid.
-_MAX_VALIDATED_DEBT = 0.2
-# In an isolated outage, each absent worker misses this part of the steps.
-_ISOLATED_FRACTION = 0.9
+# A restore may take this many times the rounds of an extension, which could overfit the model.
+_MAX_RESTORE_RATIO = 2
 # A user's schedule may decay far sooner than a linear one, so a small job expects this part of it.
 _UNKNOWN_SCHEDULE_FRACTION = 0.1
 # The first gradients dominate an optimizer's moments, and so outweigh their own steps.
 _FIRST_STEP_FACTOR = 3.0
 
 
-def is_strict_job(ledger: Ledger, settings: ProtocolSettings) -> bool:
-    """An unknown model may forget an absent worker, or normalize its repayment again."""
-    return not settings.has_row_owners and not ledger.has_churn
+class Repair(NamedTuple):
+    """Without `snapshot`, it is an extension. A probe shows whether churn has ended."""
+
+    round_count: int = 0
+    snapshot: Snapshot | None = None
+    is_probe: bool = False
 
 
 class RepairPlanner:
     """Plans the repairs for a round in which the workers in `is_present` contribute.
 
-    All repairs together add at most the longest total absence of one worker or, in a short job, the
-    steps that lacked any. A small strict job is exempt, because only a restore gives its model the
-    right weights. An extension is postponed for as long as a restore may become possible.
-
-    Attributes:
-        is_claimant: The workers for which it plans them.
+    A job that has had churn postpones most repairs to its end, and makes them only if the churn has
+    stopped. An extension is postponed for as long as a restore may become possible.
     """
 
     def __init__(
@@ -69,66 +72,67 @@ class RepairPlanner:
         self._ledger, self._model, self._workers = ledger, ledger.model, workers
         self._is_present, self._settings = is_present & workers["is_member"], settings
         self._is_small_job = is_small_job(workers)
-        self._needs_restores = self._is_small_job and ledger.is_strict
         self._is_last_round = self._model.position == settings.rounds
-        self._needs = ScheduleNeeds(ledger, workers, is_present, settings)
+        self._repayment = RepaymentPlanner(ledger, workers, is_present, settings)
+        self._is_live = churn.find_live_members(ledger, workers, settings)
+        self._is_absent = workers["is_expected"] & ~is_present
+        self._is_complete = self._is_last_round and has_all_members(
+            workers, ~is_present & (self._model.accounts["absent_count"] > 0)
+        )
         ratio, minor_ratio = _MAX_REPAIR_RATIO, _MINOR_REPAIR_RATIO
         if settings.max_repair_ratio is not None:
             ratio = minor_ratio = settings.max_repair_ratio
-        limit = int(ratio * settings.rounds)
-        # Until the end, the absence of a worker that may still return is reserved for it.
-        is_counted = workers["is_member"] if self._is_last_round else self._is_present
-        min_count = ledger.incomplete_step_count * (settings.rounds <= _MAX_SHORT_JOB_ROUNDS)
-        missed_counts = workers["missed_count"]
-        if not self._needs_restores:
-            limit = min(limit, int(missed_counts.max(initial=min_count, where=is_counted)))
-        self._absence_limit = int(missed_counts.max(initial=min_count)) - ledger.repair_rounds
-        self._max_rounds = limit - ledger.repair_rounds
+        self._max_rounds = max(0, int(ratio * settings.rounds) - ledger.repair_rounds)
         self._max_minor_rounds = max(0, int(minor_ratio * settings.rounds) - ledger.repair_rounds)
-        if ledger.has_churn:
-            is_present = is_present & ~self._needs.find_outliers(
-                self._is_present, self._max_minor_rounds
-            )
-        self._is_candidate = is_present & workers["is_member"] & workers["is_expected"]
+        self._is_candidate = self._is_present & workers["is_expected"]
         self.is_claimant: Flags = self._is_candidate
-        if ledger.is_strict or not self._is_small_job:
+        # A worker that keeps failing would miss the repair too, but a small job cannot spare it.
+        if not (self._is_small_job and self._is_last_round):
             self.is_claimant = is_present & find_reliable_workers(workers, ledger.round, settings)
 
-    def plan_repair(self, restore_points: Sequence[Snapshot]) -> tuple[Snapshot | None, int]:
-        """Return the checkpoint to restore, or None for an extension, and the added rounds."""
-        snapshot, round_count = self._select_repair(restore_points, self.is_claimant)
-        # Some worker has always just returned, so repairs of the last steps would not end.
-        if self._ledger.has_steady_churn and not self._needs.has_major_need(self.is_claimant):
-            return (snapshot, round_count) if round_count <= self._max_minor_rounds else (None, 0)
-        if round_count or not self._is_last_round:
-            return snapshot, round_count
-        # A worker that keeps failing would miss a long repair too, but a small job cannot spare it.
-        snapshot, round_count = self._select_repair(restore_points, self._is_candidate)
-        is_short = round_count <= count_last_part_rounds(self._settings)
-        return (snapshot, round_count) if is_short or self._is_small_job else (None, 0)
+    def plan_repair(self, snapshots: Mapping[int, Snapshot]) -> Repair:
+        """`snapshots` has all retained ones by index."""
+        ledger = self._ledger
+        is_ending = self._is_last_round and not (self._is_absent & self._is_live).any()
+        unstable_rounds = churn.count_unstable_rounds(ledger, self._workers, self._settings)
+        is_full = ledger.is_strict or (is_ending and not unstable_rounds)
+        max_rounds = self._max_rounds if is_full else self._max_minor_rounds
+        restore_points = [snapshots[index] for index in ledger.restore_indexes]
+        if restore := self._select_restore(restore_points, self.is_claimant, max_rounds):
+            return restore
+        if is_full:
+            round_count = self.count_extension_rounds()
+        else:
+            round_count = self._count_churn_extension_rounds()
+        if round_count and self._is_last_round:
+            max_rounds = min(self._max_rounds, _MAX_RESTORE_RATIO * round_count)
+            return self._select_partial_restore(snapshots.values(), max_rounds) or Repair(
+                round_count
+            )
+        if round_count or not is_ending:
+            return Repair(round_count)
+        # A short restore can succeed between two absences of a worker that keeps failing.
+        max_rounds = min(max_rounds, count_last_part_rounds(self._settings))
+        restore = self._select_restore(restore_points, self._is_candidate, max_rounds)
+        return restore or self._plan_probe(unstable_rounds)
 
-    def exceeds_absence_limit(self, restore_points: Sequence[Snapshot]) -> bool:
-        """Return whether a full repair would add more rounds than the longest absence allows."""
-        limit = self._absence_limit
-        if self._needs_restores or self._count_full_rounds(self._model) <= limit:
-            return False
-        snapshot = next(self.select_restore_points(restore_points, self.is_claimant), None)
-        return not snapshot or self._count_full_rounds(snapshot.model) > limit
+    def _plan_probe(self, unstable_rounds: int) -> Repair:
+        """Add steps until a stable period permits a full repair, or a member leaves again."""
+        if churn.has_probe_failed(self._ledger, self._workers, self._settings):
+            return Repair()
+        if not (self._forecast_shortfalls(0).largest[self._is_candidate] > WEIGHT_TOLERANCE).any():
+            return Repair()
+        limits = unstable_rounds, _MAX_SETTLING_STEPS, self._max_rounds, self._model.position
+        return Repair(min(limits), is_probe=True)
 
-    def count_extension_rounds(self, is_claimant: Flags) -> int:
+    def count_extension_rounds(self) -> int:
         """For `recent_deficit`, extend only at the end and in parts, so that the rate stays low.
 
         A higher rate would amplify a momentum that still lacks the worker.
         """
-        position, max_step_count = self._model.position, self._is_last_round * _MAX_SETTLING_STEPS
-        limit, target = (
-            self._needs.find_position(is_claimant, tolerance, max_step_count)
-            for tolerance in (WEIGHT_TOLERANCE, TARGET_TOLERANCE)
-        )
-        # A need that exceeds the whole schedule would return to position 0 after every step.
-        if limit >= position or (not limit and position < self._model.max_position):
-            return 0
-        return max(0, min(self._max_rounds, position - target))
+        settling_count = self._is_last_round * _MAX_SETTLING_STEPS
+        round_count = self._count_needed_rounds(self.is_claimant, self._max_rounds, settling_count)
+        return self._limit_extension(round_count)
 
     def select_restore_points(
         self, snapshots: Sequence[Snapshot], is_claimant: Flags
@@ -141,65 +145,126 @@ class RepairPlanner:
             if has_missed.any() and self._is_restore_needed(saved, has_missed):
                 yield snapshot
 
-    def _count_full_rounds(self, start: ModelProgress) -> int:
-        """Return the rounds of a return to `start`, and of the extension that it then needs."""
-        ledger = replace(self._ledger, model=start)
-        needs = ScheduleNeeds(ledger, self._workers, self._is_present, self._settings)
-        position = needs.find_position(
-            self.is_claimant, TARGET_TOLERANCE, self._settings.rounds, is_minimal=True
-        )
-        return self._model.step_count - start.step_count + max(0, start.position - position)
-
-    def _select_repair(
-        self, restore_points: Sequence[Snapshot], is_claimant: Flags
-    ) -> tuple[Snapshot | None, int]:
-        model = self._model
-        for snapshot in self.select_restore_points(restore_points, is_claimant):
+    def _select_restore(
+        self, snapshots: Sequence[Snapshot], is_claimant: Flags, max_rounds: int
+    ) -> Repair | None:
+        """Return an empty repair if the restore must wait for a worker that has trained since."""
+        model, is_awaited = self._model, self._is_live
+        if self._is_small_job:
+            is_awaited = self._workers["is_member"]
+        for snapshot in self.select_restore_points(snapshots, is_claimant):
             round_count = model.step_count - snapshot.model.step_count
-            has_trained = model.accounts["last_round"] != snapshot.model.accounts["last_round"]
-            if round_count > self._max_rounds:
+            is_blocking = self._find_blocking_workers(snapshot)
+            if round_count > max_rounds:
                 continue
-            limit = max(self._max_rounds, self._count_full_rounds(model))
-            if not self._needs_restores and self._count_full_rounds(snapshot.model) > limit:
+            if not is_blocking.any():
+                return Repair(round_count, snapshot)
+            if is_awaited[is_blocking].all() and not self._is_last_round:
+                return Repair()
+        return None
+
+    def _select_partial_restore(
+        self, snapshots: Iterable[Snapshot], max_rounds: int
+    ) -> Repair | None:
+        """Return to the latest checkpoint from which the schedule repairs its own absences."""
+        for snapshot in sorted(snapshots, key=lambda item: -item.index):
+            round_count = self._model.step_count - snapshot.model.step_count
+            if snapshot.is_discarded or not (snapshot.certified and round_count):
                 continue
-            if not (has_trained & ~self._is_present).any():
-                return snapshot, round_count
-            if not self._is_last_round:
-                return None, 0
-        return None, self.count_extension_rounds(is_claimant)
+            if snapshot.index < self._ledger.min_restore_index or round_count > max_rounds:
+                break
+            if self._find_blocking_workers(snapshot).any():
+                break
+            ledger = replace(self._ledger, model=snapshot.model)
+            planner = RepairPlanner(ledger, self._workers, self._is_present, self._settings)
+            shortfalls = planner._forecast_shortfalls(0, self._is_complete).largest
+            if (shortfalls[self.is_claimant] <= TARGET_TOLERANCE).all():
+                return Repair(round_count, snapshot)
+        return None
+
+    def _find_blocking_workers(self, snapshot: Snapshot) -> Flags:
+        """Select those whose training since `snapshot` the job could not repeat now."""
+        has_trained = self._model.accounts["last_round"] != snapshot.model.accounts["last_round"]
+        is_blocking: Flags = has_trained & ~self._is_present
+        return is_blocking
 
     def _is_restore_needed(self, saved: ModelProgress, is_claimant: Flags) -> bool:
-        ledger, settings, model = self._ledger, self._settings, self._model
-        step_count = model.step_count - saved.step_count
+        settings, model = self._settings, self._model
         # With early stopping, no later step is certain to count.
         if settings.validation_rounds:
-            debt = model.accounts["debt"][is_claimant].max()
-            if self._is_small_job or debt > _MAX_VALIDATED_DEBT * model.share:
-                return True
+            return True
         if self._ledger.is_strict:
-            missed_rates = model.accounts["missed_rate"] - saved.accounts["missed_rate"]
-            missed_factor = missed_rates[is_claimant].max() / model.peak_rate
-            first_step_factor = _FIRST_STEP_FACTOR * step_count / (saved.step_count + 1)
+            missed_rate, missed_count = (
+                (model.accounts[name] - saved.accounts[name])[is_claimant].max()
+                for name in ("missed_rate", "missed_count")
+            )
+            first_step_factor = _FIRST_STEP_FACTOR * missed_count / (saved.step_count + 1)
             fraction = _MAX_EXTENDED_FRACTION
             if self._is_small_job:
                 fraction = TARGET_TOLERANCE * (
                     1 if settings.rate_factors else _UNKNOWN_SCHEDULE_FRACTION
                 )
             tolerated_factor = fraction * sum_remaining_factors(settings, saved.position)
-            if max(missed_factor, first_step_factor) > tolerated_factor:
+            if max(missed_rate / model.peak_rate, first_step_factor) > tolerated_factor:
                 return True
-        # To repair every such deficit would cost a tenth of a job with churn.
-        ratio = model.accounts["unprotected_deficit"][is_claimant].max() / WEIGHT_TOLERANCE
-        missed_counts = model.accounts["missed_count"] - saved.accounts["missed_count"]
-        min_count = _ISOLATED_FRACTION * step_count
-        is_isolated = np.array_equal(missed_counts > 0, is_claimant & (missed_counts > min_count))
-        if is_isolated and find_decay_position(ratio, 0, settings) < model.position:
-            return True
-        position = self._needs.find_position(is_claimant, WEIGHT_TOLERANCE, settings.rounds)
-        extension_count = model.position - position
-        # Only an extension also serves later absences, from the same limited rounds.
-        is_extension_preferred = not self._is_small_job and (ledger.has_churn or ledger.is_strict)
-        ratio = 2 if is_extension_preferred else 0.5
-        return extension_count >= step_count * ratio or self._count_full_rounds(
-            saved
-        ) <= self._absence_limit < self._count_full_rounds(model)
+        # Only an extension also serves later absences. A small job prefers the exact repair.
+        ratio = 1 / _MAX_RESTORE_RATIO if self._is_small_job else 2
+        added_rounds = int(ratio * (model.step_count - saved.step_count))
+        shortfalls = self._forecast_shortfalls(min(added_rounds, self._max_rounds), True).largest
+        return bool((shortfalls[is_claimant] > WEIGHT_TOLERANCE).any())
+
+    def _count_churn_extension_rounds(self) -> int:
+        """Its steps would lack other workers, so it serves only debts and outages."""
+        workers, shortfalls = self._workers, self._forecast_shortfalls(0)
+        member_weight = sum_weights(workers, workers["is_member"])
+        is_debtor = self.is_claimant & (shortfalls.lasting > WEIGHT_TOLERANCE)
+        # The absences in the extension can take this much from other workers.
+        is_large = self.is_claimant & (shortfalls.lasting > CHURN_DEFICIT_FACTOR)
+        is_major = is_large & (sum_weights(workers, is_large) > WEIGHT_TOLERANCE * member_weight)
+        forecast = create_forecast(self._model, 0, self._repayment, self._settings)
+        if self._ledger.outage_deficit * forecast.decay > TARGET_TOLERANCE:
+            is_major |= self.is_claimant & ~is_large
+        round_count = self._count_needed_rounds(is_major, self._max_rounds, 0)
+        if not round_count and self._max_minor_rounds and is_debtor.any():
+            is_debtor &= self._forecast_largest(self._max_minor_rounds, 0) <= WEIGHT_TOLERANCE
+            round_count = self._count_needed_rounds(is_debtor, self._max_minor_rounds, 0)
+        return self._limit_extension(round_count)
+
+    def _count_needed_rounds(self, is_claimant: Flags, max_rounds: int, settling_count: int) -> int:
+        """Skip the workers whose shortfall `max_rounds` would neither remove nor halve."""
+        if not is_claimant.any():
+            return 0
+        shortfalls = self._forecast_largest(0, settling_count)
+        if not (is_needy := is_claimant & (shortfalls > WEIGHT_TOLERANCE)).any():
+            return 0
+        limits = np.maximum(WEIGHT_TOLERANCE, shortfalls / 2)
+        is_needy &= self._forecast_largest(max_rounds, settling_count) <= limits
+
+        def is_sufficient(round_count: int) -> bool:
+            shortfalls = self._forecast_largest(round_count, settling_count)
+            return bool((shortfalls[is_needy] <= TARGET_TOLERANCE).all())
+
+        return bisect_left(range(max_rounds), True, key=is_sufficient)
+
+    def _limit_extension(self, round_count: int) -> int:
+        """One that exceeds the schedule would return to position 0 after every step."""
+        model = self._model
+        if round_count > model.position and model.position < model.max_position:
+            return 0
+        return min(round_count, model.position)
+
+    def _forecast_largest(self, added_rounds: int, settling_count: int) -> NDArray[np.float64]:
+        """Ignore `recent_deficit` from `settling_count` added rounds on."""
+        shortfalls = self._forecast_shortfalls(added_rounds)
+        if added_rounds < settling_count:
+            return shortfalls.largest
+        largest: NDArray[np.float64] = np.maximum(shortfalls.lasting, shortfalls.slow)
+        return largest
+
+    def _forecast_shortfalls(self, added_rounds: int, is_complete: bool = False) -> Shortfalls:
+        """Return those at the end of the job. `is_complete` assumes that it has all members."""
+        forecast = create_forecast(self._model, added_rounds, self._repayment, self._settings)
+        is_complete |= self._is_complete
+        return compute_shortfalls(
+            self._model, forecast, is_strict=self._ledger.is_strict, is_complete=is_complete
+        )

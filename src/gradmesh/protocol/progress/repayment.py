@@ -6,8 +6,6 @@ import numpy as np
 from numpy.typing import NDArray
 
 from gradmesh.protocol.progress.accounts import (
-    OUTAGE_FRACTION,
-    TARGET_TOLERANCE,
     WEIGHT_TOLERANCE,
     find_decay_position,
     sum_weights,
@@ -16,8 +14,10 @@ from gradmesh.protocol.progress.ledger import Ledger
 from gradmesh.protocol.progress.participation import is_small_job
 from gradmesh.protocol.progress.schedule import compute_factor, sum_remaining_factors
 from gradmesh.protocol.progress.tables import Flags, Table
-from gradmesh.protocol.wire.settings import MAX_WEIGHT_FACTOR, ProtocolSettings
+from gradmesh.protocol.wire.settings import ProtocolSettings
 
+# A surplus then disturbs a model no more than an absence does, and decays in the same time.
+_MAX_SURPLUS = 1.0
 # A surplus is a multiple of this, so that a repayment ends and few workers repay at a time.
 _SURPLUS_UNIT = 0.25
 # This part of a share is not repaid. In a long job, every entry would list hundreds of factors.
@@ -30,58 +30,57 @@ _REPAYMENT_MARGIN = 2
 class RepaymentPlanner:
     """A worker's *surplus* is its weight factor minus 1.
 
-    One above 1 must shift a step less than an outage does. Surpluses end early enough for a model
-    that converges quickly to return to the objective's optimum.
+    Surpluses end early enough for a model that forgets to return to the objective's optimum.
 
     Attributes:
-        unused_factor_sum: The sum of the schedule's factors after that.
+        unit_share: The share that a schedule's factor of 1 gives.
     """
 
     def __init__(
         self, ledger: Ledger, workers: Table, is_present: Flags, settings: ProtocolSettings
     ) -> None:
-        model = ledger.model
-        self._model, self._settings, self._is_member = model, settings, workers["is_member"]
-        self._is_present = self._is_member & workers["is_expected"] & is_present
-        weight = sum_weights(workers, self._is_present) or 1.0
-        # The share that a schedule's factor of 1 gives.
-        self._unit = model.peak_rate / weight
-        self._debts: NDArray[np.float64] = model.accounts["debt"] / self._unit
-        self._fractions = np.maximum(workers["objective_weight"] / weight, 1e-9)
-        self._max_surpluses = (OUTAGE_FRACTION / self._fractions).clip(1, MAX_WEIGHT_FACTOR - 1)
-        self._has_late_repayments = ledger.ignores_late_returns(settings)
-        ratio = 0 if self._has_late_repayments else 1 / WEIGHT_TOLERANCE
+        self._model, self._settings, self._workers = ledger.model, settings, workers
+        self._is_present = workers["is_member"] & workers["is_expected"] & is_present
+        self._weight = sum_weights(workers, self._is_present) or 1.0
+        self.unit_share = ledger.model.peak_rate / self._weight
+        ratio = _MAX_SURPLUS / WEIGHT_TOLERANCE
         # With momentum, a model oscillates after a surplus, and settles half as fast.
         recent_ratio = ratio * ratio if ledger.is_strict and is_small_job(workers) else ratio
-        self._end_position = find_decay_position(ledger.is_strict * ratio, recent_ratio, settings)
-        self.unused_factor_sum = sum_remaining_factors(settings, self._end_position)
+        self._end_position = find_decay_position(ratio, recent_ratio, settings)
 
     def plan_factors(self) -> dict[int, float]:
         """Return `RoundPlan.weight_factors`."""
-        position, settings = self._model.position, self._settings
-        if position >= self._end_position or not (factor := compute_factor(settings, position)):
+        model, settings = self._model, self._settings
+        if model.position >= self._end_position:
             return {}
-        remaining = sum_remaining_factors(settings, position) - self.unused_factor_sum
+        if not (factor := compute_factor(settings, model.position)):
+            return {}
+        remaining = self._sum_factors(model.position)
         # With early stopping, any version may become the result.
         remaining = min(remaining, factor * settings.validation_rounds or remaining)
-        debts = self._debts - _NEGLIGIBLE_DEBT * self._model.share / self._unit
-        debts = debts.clip(0) * self._is_member / _SURPLUS_UNIT
-        # A large factor in the last steps overfits rare keys, so it repays only what it must.
-        total = self._model.share / self._unit + remaining
-        excused = self._has_late_repayments * TARGET_TOLERANCE * total / _SURPLUS_UNIT
-        counts = np.ceil(_REPAYMENT_MARGIN * (debts - excused) / max(remaining, factor)).clip(1)
-        surpluses = _SURPLUS_UNIT * np.minimum(counts, debts // factor)
-        surpluses = np.minimum(surpluses, self._max_surpluses)
+        shares = model.share - model.accounts["initial_share"]
+        debts = (model.accounts["debt"] - _NEGLIGIBLE_DEBT * shares) / self.unit_share
+        debts = debts.clip(0) * self._workers["is_member"] / _SURPLUS_UNIT
+        counts = np.ceil(_REPAYMENT_MARGIN * debts / max(remaining, factor)).clip(1)
+        surpluses = (_SURPLUS_UNIT * np.minimum(counts, debts // factor)).clip(max=_MAX_SURPLUS)
         indexes = np.flatnonzero(surpluses)
         return dict(zip(indexes.tolist(), (1 + surpluses[indexes]).tolist(), strict=True))
 
-    def compute_factor_sums(self, tolerance: float) -> NDArray[np.float64]:
-        """Return the sum of the schedule's factors in which each debt falls to `tolerance`."""
-        model = self._model
-        total = model.share / self._unit + sum_remaining_factors(self._settings, model.position)
-        excesses = self._debts - tolerance * total
+    def compute_repayable_shares(self, step_count: int) -> NDArray[np.float64]:
+        """Return the most that each worker can repay in the last `step_count` steps."""
+        pass_count, remainder = divmod(step_count, self._settings.rounds)
+        factor_sum = pass_count * self._sum_factors(0)
+        factor_sum += self._sum_factors(self._settings.rounds - remainder)
+        share = _MAX_SURPLUS * factor_sum * self.unit_share
         # The surpluses also enlarge the weight by which the sum is divided.
-        shifts = self._max_surpluses * self._fractions
-        shift = math.fsum(shifts[self._is_present & (excesses > 0)].tolist())
-        factors: NDArray[np.float64] = (1 + shifts.clip(shift)) / self._max_surpluses
-        return excesses * factors
+        shifts = _MAX_SURPLUS * self._workers["objective_weight"] / self._weight
+        is_debtor = self._is_present & (_REPAYMENT_MARGIN * self._model.accounts["debt"] > share)
+        shares: NDArray[np.float64] = share / (1 + shifts.clip(math.fsum(shifts[is_debtor])))
+        return shares
+
+    def _sum_factors(self, position: int) -> float:
+        """Return the sum of the schedule's factors from `position` to the end of repayment."""
+        start_sum, end_sum = (
+            sum_remaining_factors(self._settings, item) for item in (position, self._end_position)
+        )
+        return max(0.0, start_sum - end_sum)

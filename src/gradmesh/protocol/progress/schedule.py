@@ -28,6 +28,13 @@ def sum_remaining_factors(settings: ProtocolSettings, position: int) -> float:
     return (later_sum + factors[index] * (settings.rounds - remainder)) / len(factors)
 
 
+def sum_last_factors(settings: ProtocolSettings, step_count: int) -> float:
+    """Return the sum over the last `step_count` steps, of a job that may repeat its schedule."""
+    pass_count, remainder = divmod(step_count, settings.rounds)
+    factor_sum = sum_remaining_factors(settings, settings.rounds - remainder)
+    return factor_sum + pass_count * sum_remaining_factors(settings, 0)
+
+
 def compute_factor(settings: ProtocolSettings, position: int) -> float:
     if settings.is_continuous:
         return min(1.0, (settings.rounds - position) / settings.decay_rounds)

@@ -4,7 +4,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from gradmesh.protocol.consensus.members import Amendment, Membership
-from gradmesh.protocol.progress.accounts import ModelProgress
+from gradmesh.protocol.progress.accounts import ModelProgress, discount_values
 from gradmesh.protocol.progress.ledger import Ledger
 from gradmesh.protocol.progress.participation import Participation
 from gradmesh.protocol.wire.entries import RoundSum
@@ -13,6 +13,8 @@ from gradmesh.protocol.wire.settings import Overrides, ProtocolSettings
 ROUNDS_KEY = "training.rounds"
 # The average of a young job must not retain its untrained models.
 _MAX_SPAN_FRACTION = 0.25
+# Keys with these prefixes change no step.
+_NEUTRAL_KEY_PREFIXES = ("network.", "training.max_repair_ratio")
 
 
 def resolve_overrides(ledger: Ledger, amendment: Amendment, initial: ProtocolSettings) -> Overrides:
@@ -23,6 +25,12 @@ def resolve_overrides(ledger: Ledger, amendment: Amendment, initial: ProtocolSet
         last_position = position + initial.apply_overrides(overrides).decay_rounds
         overrides[ROUNDS_KEY] = min(initial.apply_overrides(ledger.overrides).rounds, last_position)
     return overrides
+
+
+def keeps_steps_repeatable(amendment: Amendment) -> bool:
+    """Return whether earlier steps would have the same rows and settings after `amendment`."""
+    is_neutral = all(key.startswith(_NEUTRAL_KEY_PREFIXES) for key in amendment.overrides)
+    return is_neutral and amendment.action not in ("update", "finish")
 
 
 def is_job_over(ledger: Ledger, membership: Membership) -> bool:
@@ -53,19 +61,25 @@ def cancel_debts(
     """In a continuous job, each step of a worker cancels one that it has missed.
 
     Steps for a whole data window cancel all. The log has only a lower bound on a step's time.
-    Debts count steps. An unknown model may have forgotten the worker meanwhile, so its moving
-    average lacks that worker for longer: journal/continuous-jobs.md.
+    Debts count steps. The model may have forgotten the worker meanwhile, so its moving average
+    lacks that worker for longer: journal/continuous-jobs.md.
     """
     accounts = model.copy_accounts()
     debts = previous.accounts["debt"] + parts.is_absent - parts.is_contributing
     accounts["present_seconds"] += round_sum.delay_seconds + round_sum.compute_seconds
     accounts["present_seconds"] *= ~parts.is_absent
     debts *= accounts["present_seconds"] < settings.window_seconds
-    accounts["debt"], accounts["missed_rate"] = np.maximum(debts, 0), 0
-    if not settings.has_row_owners:
-        span = compute_average_span(settings.decay_rounds, model.step_count)
-        deficits = accounts["average_deficit"] * (1 - 1 / span) + parts.is_absent / span
-        # A subnormal number has other bits on some processors.
-        accounts["average_deficit"] = deficits * (deficits > 1e-9)
+    accounts["debt"] = np.maximum(debts, 0)
+    accounts["missed_rate"] = accounts["initial_share"] = 0
+    discount = 1 / compute_average_span(settings.decay_rounds, model.step_count)
+    discount_values(accounts["average_deficit"], discount)
+    accounts["average_deficit"] += discount * parts.is_absent
+    accounts["average_deficit"][accounts["step_count"] <= parts.is_contributing] = 1 - discount
+    # The clipped part of the rate is a moving average too, because the job has no end.
+    fractions = previous.accounts["clipped_rate"] / (previous.scheduled_rate or 1.0)
+    discount_values(fractions, discount)
+    for index, clip_factor in round_sum.clip_factors.items():
+        fractions[index] += discount * (1 - clip_factor)
+    accounts["clipped_rate"] = fractions * model.scheduled_rate
     share = float(min(model.step_count, settings.decay_rounds))
     return replace(model, account_bytes=accounts.tobytes(), share=share)

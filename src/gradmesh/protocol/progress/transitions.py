@@ -6,24 +6,18 @@ import numpy as np
 from msgspec.structs import replace
 
 from gradmesh.protocol.consensus.members import Amendment, Membership
-from gradmesh.protocol.progress import participation, retention, steering, stopping
-from gradmesh.protocol.progress.accounts import (
-    OUTAGE_FRACTION,
-    ModelProgress,
-    amend_accounts,
-    record_step,
-    sum_weights,
-)
+from gradmesh.protocol.progress import churn, participation, retention, steering, stopping
+from gradmesh.protocol.progress.accounts import ModelProgress, amend_accounts, record_step
 from gradmesh.protocol.progress.ledger import Ledger, RestoreUpdate, StepUpdate
 from gradmesh.protocol.progress.participation import WORKER_TYPE, Participation, is_small_job
-from gradmesh.protocol.progress.repairs import RepairPlanner, is_strict_job
+from gradmesh.protocol.progress.repairs import RepairPlanner
 from gradmesh.protocol.progress.repayment import RepaymentPlanner
 from gradmesh.protocol.progress.retention import Snapshot
 from gradmesh.protocol.progress.schedule import compute_factor, is_last_part
 from gradmesh.protocol.progress.tables import Flags, copy_table
 from gradmesh.protocol.wire.actions import Log
 from gradmesh.protocol.wire.entries import Header, RoundSum
-from gradmesh.protocol.wire.masks import decode_mask, encode_mask, pack_mask, unpack_mask
+from gradmesh.protocol.wire.masks import encode_mask, pack_mask, unpack_mask
 from gradmesh.protocol.wire.settings import Overrides, ProtocolSettings
 from gradmesh.protocol.wire.vectors import STRIPE_BYTES
 
@@ -47,9 +41,6 @@ def advance_ledger(
     builder = _TransitionBuilder(ledger, header, settings, membership)
     if header.round_sum and not ledger.has_result:
         builder.apply_sum(header.round_sum)
-        if required_mask := builder.find_required_workers(header.round_sum):
-            builder = _TransitionBuilder(ledger, header, settings, membership)
-            builder.discard_sum(header.round_sum, required_mask)
     return builder.create_transition()
 
 
@@ -87,24 +78,30 @@ class _TransitionBuilder:
             self._snapshots[index] = replace(item, model=model)
         if amendment.action in ("set", "finish"):
             self._change_settings(amendment)
+        if not steering.keeps_steps_repeatable(amendment):
+            self._prevent_restores()
         if amendment.action != "restore":
             return
         snapshot = self._snapshots.get(amendment.checkpoint_index)
         is_final = ledger.has_result and self._parent.plan.is_final
         if snapshot and snapshot.certified and not is_final:
-            ledger.has_result, ledger.restore_indexes = False, ()
+            ledger.has_result = False
+            self._prevent_restores()
             self._restore_snapshot(
                 snapshot, f"for the operator's restore of round {snapshot.round}"
             )
             if snapshot.model.max_position > self._settings.rounds:
-                self._set_overrides(
-                    ledger.overrides | {steering.ROUNDS_KEY: snapshot.model.max_position}
-                )
+                rounds = snapshot.model.max_position + self._settings.decay_rounds
+                self._set_overrides(ledger.overrides | {steering.ROUNDS_KEY: rounds})
         else:
             ledger.failed_restore_version = amendment.version
             message = f"amendment {amendment.version} restores nothing: the job has finished, or "
             message += f"no longer retains checkpoint {amendment.checkpoint_index}"
             self._events.append(Log("restore_failed", message, is_warning=True))
+
+    def _prevent_restores(self) -> None:
+        """No repair will discard the steps so far."""
+        self._ledger.restore_indexes, self._ledger.min_restore_index = (), self._index
 
     def _change_settings(self, amendment: Amendment) -> None:
         ledger, previous, overrides = self._ledger, self._settings, self._ledger.overrides
@@ -133,8 +130,6 @@ class _TransitionBuilder:
 
     def _record_sum(self, round_sum: RoundSum) -> Participation:
         ledger, settings = self._ledger, self._settings
-        timed_out_mask = decode_mask(ledger.required) & ~decode_mask(round_sum.contributors)
-        ledger.timed_out = encode_mask(decode_mask(ledger.timed_out) | timed_out_mask)
         ledger.required = b""
         if not (round_sum.is_conserved or ledger.failed_index):
             ledger.failed_index = self._index
@@ -143,7 +138,7 @@ class _TransitionBuilder:
         parts = participation.record_reports(self._workers, round_sum, ledger.round, settings)
         self._has_slow_worker = min(round_sum.step_counts.values(), default=2) < 2
         if round_sum.has_expired_rows:
-            ledger.restore_indexes = ()
+            self._prevent_restores()
         return parts
 
     def apply_sum(self, round_sum: RoundSum) -> None:
@@ -154,37 +149,21 @@ class _TransitionBuilder:
         elif ledger.model.position == settings.rounds:
             self._select_result(round_sum, parts)
         elif round_sum.weight:
-            if ledger.has_steady_churn or settings.is_continuous:
+            if settings.is_continuous or churn.has_steady_churn(ledger, settings):
                 # A restore needs all who have trained since its checkpoint.
                 ledger.restore_indexes = ()
             elif round_sum.contributors != self._parent.contributors:
                 self._plan_restore_point(parts.is_absent)
-            if ledger.needs_validation and round_sum.validations:
-                self._validate_model(round_sum, parts)
+            is_validated = ledger.needs_validation and round_sum.validations
+            skipped_rounds = self._validate_model(round_sum, parts) if is_validated else 0
             self._take_step(round_sum, parts)
+            if skipped_rounds:
+                self._skip_rounds(skipped_rounds, parts.is_contributing)
             if ledger.model.position == settings.rounds:
                 self._plan_last_round(round_sum.compute_seconds)
             elif needs_review:
-                ledger.expected_repair_rounds = self._count_repair_rounds(
-                    self._workers["is_member"]
-                )
-
-    def find_required_workers(self, round_sum: RoundSum) -> int:
-        """Return the mask of the absent workers, if `apply_sum` has left too few repair rounds."""
-        ledger, workers = self._ledger, self._workers
-        if ledger.has_steady_churn or self._settings.is_continuous:
-            return 0
-        is_absent = workers["is_member"] & ~unpack_mask(round_sum.contributors, len(workers))
-        is_awaited = ~unpack_mask(ledger.timed_out, len(workers))
-        if not (is_absent & is_awaited).any():
-            return 0
-        planner = self._create_planner(is_awaited)
-        mask = pack_mask(is_absent & planner.is_claimant)
-        return mask if mask and planner.exceeds_absence_limit(self._list_restore_points()) else 0
-
-    def discard_sum(self, round_sum: RoundSum, required_mask: int) -> None:
-        self._record_sum(round_sum)
-        self._ledger.required = encode_mask(required_mask)
+                is_live = churn.find_live_members(ledger, self._workers, settings)
+                ledger.expected_repair_rounds = self._count_repair_rounds(is_live)
 
     def create_transition(self) -> Transition:
         ledger, settings, workers = self._ledger, self._settings, self._workers
@@ -203,7 +182,6 @@ class _TransitionBuilder:
             max_age = self._has_slow_worker * max_age // 2
         ledger.has_overlap = settings.tracking.overlap and not ledger.needs_validation
         ledger.max_total_age = (0 if is_synchronous else max_age) + ledger.has_overlap
-        ledger.is_strict = is_strict_job(ledger, settings)
         has_debts = np.count_nonzero(ledger.model.accounts["debt"]) and not settings.is_continuous
         if has_debts or ledger.weight_factors:
             is_present = ledger.model.accounts["absent_count"] == 0
@@ -230,7 +208,7 @@ class _TransitionBuilder:
         )
 
     def _count_repair_rounds(self, is_present: Flags) -> int:
-        return self._create_planner(is_present).plan_repair(self._list_restore_points())[1]
+        return self._create_planner(is_present).plan_repair(self._snapshots).round_count
 
     def _plan_last_round(self, compute_seconds: float) -> None:
         """One more round, without a step, shows the last validation and who has returned."""
@@ -243,7 +221,8 @@ class _TransitionBuilder:
         ledger.has_result = not (is_open or self._settings.validation_rounds)
         self._workers["backoff"] = 0
         # The result would name these, also if their return needs no repair.
-        is_required = may_return & self._workers["is_expected"] & (not ledger.has_steady_churn)
+        is_required = may_return & self._workers["is_expected"]
+        is_required &= not churn.has_steady_churn(ledger, self._settings)
         # A restore needs the others too.
         if not ledger.expected_repair_rounds:
             is_required &= absent_counts > 0
@@ -251,8 +230,8 @@ class _TransitionBuilder:
 
     def _repair_absences(self, is_present: Flags) -> bool:
         """Return whether the round's sum is discarded."""
-        ledger = self._ledger
-        snapshot, count = self._create_planner(is_present).plan_repair(self._list_restore_points())
+        ledger, planner = self._ledger, self._create_planner(is_present)
+        count, snapshot, is_probe = planner.plan_repair(self._snapshots)
         reason = "to restore the workers' weights"
         if snapshot:
             # Otherwise the job takes no step until the checkpoint is certified.
@@ -261,7 +240,10 @@ class _TransitionBuilder:
             return True
         if count:
             ledger.repair_rounds += count
-            ledger.restore_indexes = ()
+            if is_probe:
+                ledger.probe_round = ledger.round
+            else:
+                ledger.restore_indexes = ()
             ledger.model = replace(ledger.model, position=ledger.model.position - count)
             self._record_repeat(count, reason)
             # The totals have the rate of the former position.
@@ -328,7 +310,8 @@ class _TransitionBuilder:
         best_position = self._snapshots[ledger.model.best_indexes[-1]].model.position
         return stopping.compare_versions(ledger.model, best_position, self._workers, self._settings)
 
-    def _validate_model(self, round_sum: RoundSum, parts: Participation) -> None:
+    def _validate_model(self, round_sum: RoundSum, parts: Participation) -> int:
+        """Return the rounds that the job may skip."""
         is_best, is_worse, skipped_rounds = self._compare_versions(round_sum)
         ledger, model = self._ledger, self._ledger.model
         if is_best or (not is_worse and self._has_repaid_best_version()):
@@ -336,18 +319,24 @@ class _TransitionBuilder:
             earlier = model.best_indexes[:1] if is_disputable else model.best_indexes[:-1]
             best_indexes = (*earlier, self._plan_parent_checkpoint())
             ledger.model = stopping.replace_best_versions(model, best_indexes)
-        elif skipped_rounds:
-            position = model.position + skipped_rounds
-            model = replace(
-                model, position=position, max_position=max(position, model.max_position)
-            )
-            skipping = replace(ledger, model=model)
-            planner = RepairPlanner(skipping, self._workers, parts.is_contributing, self._settings)
-            if not planner.count_extension_rounds(planner.is_claimant):
-                ledger.model = model
-                ledger.round += skipped_rounds
-                self._workers["missed_round"] += skipped_rounds
-                ledger.skipped_rounds += skipped_rounds
+            return 0
+        return skipped_rounds
+
+    def _skip_rounds(self, count: int, is_present: Flags) -> None:
+        ledger, position = self._ledger, self._ledger.model.position + count
+        max_position = max(position, ledger.model.max_position)
+        model = replace(ledger.model, position=position, max_position=max_position)
+        planner = RepairPlanner(
+            replace(ledger, model=model), self._workers, is_present, self._settings
+        )
+        if not planner.count_extension_rounds():
+            ledger.model = model
+            ledger.round += count
+            ledger.complete_round += count
+            self._workers["missed_round"] += count * (self._workers["missed_count"] > 0)
+            ledger.skipped_rounds += count
+            # The totals have the rate of the former position.
+            self._invalidate_totals()
 
     def _has_repaid_best_version(self) -> bool:
         """Return whether the model lacks only some of the members that the best version lacks."""
@@ -364,37 +353,18 @@ class _TransitionBuilder:
         if np.count_nonzero(parts.is_absent):
             is_absent = parts.is_absent & workers["is_member"]
             absent_shards = tuple(workers["shard_index"][is_absent].tolist())
-            self._count_departures(is_absent, OUTAGE_FRACTION * round_sum.weight)
             participation.record_absences(workers, parts.is_absent, ledger.round, settings)
-        ledger.incomplete_step_count += bool(absent_shards)
-        ledger.overlap_count *= bool(absent_shards)
-        self._update = StepUpdate(ledger.model.position, absent_shards, ledger.overrides)
+        factors = {int(workers["shard_index"][i]): x for i, x in round_sum.weight_factors.items()}
+        self._update = StepUpdate(ledger.model.position, absent_shards, ledger.overrides, factors)
         ledger.contributors = round_sum.contributors
         ledger.round += 1
         ledger.model_number += 1
-        model = record_step(
-            ledger.model,
-            workers,
-            parts,
-            round_sum,
-            ledger.round,
-            settings,
-            is_strict=ledger.is_strict,
-            ignores_late_returns=ledger.ignores_late_returns(settings),
-        )
+        model = record_step(ledger.model, workers, parts, round_sum, ledger.round, settings)
         if settings.is_continuous:
             model = steering.cancel_debts(ledger.model, model, parts, round_sum, settings)
         ledger.model = model
-
-    def _count_departures(self, is_absent: Flags, max_weight: float) -> None:
-        ledger, workers = self._ledger, self._workers
-        weight = sum_weights(workers, is_absent & (ledger.model.accounts["absent_count"] == 0))
-        ledger.overlap_count += 0 < weight <= max_weight
-        if self._settings.has_row_owners:
-            ledger.churn_count += weight > 0
-        # An unknown model stays strict for as long as its repairs can succeed.
-        else:
-            ledger.churn_count = max(ledger.churn_count, ledger.overlap_count)
+        if not settings.is_continuous:
+            churn.record_churn(ledger, workers, settings)
 
     def _select_result(self, round_sum: RoundSum, parts: Participation) -> None:
         """Compare the model with one of the best versions. It is the result once none is left."""
@@ -406,7 +376,7 @@ class _TransitionBuilder:
             if not (best := self._snapshots[best_indexes[-1]]).certified:
                 return
             self._load_checkpoint(best, stopping.select_version(ledger.model, best.model))
-            ledger.restore_indexes = ()
+            self._prevent_restores()
         ledger.model = stopping.replace_best_versions(ledger.model, best_indexes[:-1])
         ledger.has_result = not (is_worse or ledger.model.best_indexes)
 

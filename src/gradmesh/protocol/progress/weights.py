@@ -8,19 +8,22 @@ import numpy as np
 from numpy.typing import NDArray
 
 from gradmesh.protocol.consensus.members import Membership
-from gradmesh.protocol.progress.accounts import (
-    MAX_MISSED_FRACTION,
-    RECENT_DISCOUNT,
-    ModelProgress,
-    amend_accounts,
-)
+from gradmesh.protocol.progress.accounts import RECENT_DISCOUNT, ModelProgress, amend_accounts
 from gradmesh.protocol.progress.ledger import Ledger
-from gradmesh.protocol.progress.participation import WORKER_TYPE, amend_workers, is_small_job
+from gradmesh.protocol.progress.needs import (
+    Forecast,
+    compute_debt_fractions,
+    compute_shortfalls,
+    has_all_members,
+)
+from gradmesh.protocol.progress.participation import WORKER_TYPE, amend_workers
 from gradmesh.protocol.progress.tables import Flags, Table, copy_table
 from gradmesh.protocol.wire.status import LIMITED_WEIGHT, MemberStatus
 
 # A worker that reads less than this part of the typical worker's rows is named.
 _MIN_ROW_FRACTION = 1 / 8
+# A model without a fraud hotspot moves up to this many times as far as a linear estimate says.
+_AVERAGE_DEFICIT_FACTOR = 4
 
 
 class WeightSummary(NamedTuple):
@@ -50,17 +53,21 @@ def summarize_weights(ledger: Ledger, membership: Membership) -> WeightSummary:
     accounts = model.accounts
     indexes = np.flatnonzero(workers["is_member"] & ~workers["is_empty"]).tolist()
     is_added = accounts["step_count"] + accounts["missed_count"] < model.step_count
-    excused_fraction = 0 if ledger.is_strict and is_small_job(workers) else MAX_MISSED_FRACTION
-    unclipped = _compute_unclipped_weights(model, is_added, excused_fraction)
+    is_complete = has_all_members(workers, accounts["absent_count"] > 0)
+    shortfalls = compute_shortfalls(
+        model, Forecast(), is_strict=ledger.is_strict, is_complete=is_complete
+    )
+    # An absent worker is named anyway, and the faster average estimates its weight better.
+    shortfalls = shortfalls._replace(slow=shortfalls.slow * (accounts["absent_count"] == 0))
+    unclipped = np.minimum(1 - shortfalls.largest, _compute_other_limits(model, is_added))
     if not ledger.has_result:
-        unclipped = np.minimum(unclipped, 1 - accounts["average_deficit"])
+        unclipped = np.minimum(unclipped, 1 - _AVERAGE_DEFICIT_FACTOR * accounts["average_deficit"])
+    unclipped = unclipped.clip(0, 1)
     retained = (1 - accounts["clipped_weight"]).clip(0, 1)
     # A model that has not converged still lacks what an ended clip has removed.
     retained = retained.clip(
         max=1 - (accounts["clipped_rate"] / (model.scheduled_rate or 1)).clip(max=1)
     )
-    # A clip that applies to all workers alike changes no weight.
-    retained /= retained[indexes].max(initial=0) or 1.0
     weights = {index: float(unclipped[index] * retained[index]) for index in indexes}
     missing = tuple(index for index in indexes if unclipped[index] < LIMITED_WEIGHT)
     # A short absence and a slight clip can exceed the tolerance only together.
@@ -76,7 +83,8 @@ def summarize_weights(ledger: Ledger, membership: Membership) -> WeightSummary:
 def list_member_statuses(ledger: Ledger, membership: Membership) -> list[MemberStatus]:
     """The caller replaces `state`, which the log does not have."""
     model, workers = _apply_later_amendments(ledger, membership)
-    summary, debts = summarize_weights(ledger, membership), _compute_debts(model).tolist()
+    summary = summarize_weights(ledger, membership)
+    debts = compute_debt_fractions(model, Forecast()).tolist()
     rows = workers[["voted_round", "loss", "total_count", "rejected_file_count"]].tolist()
     first_rounds, statuses = model.accounts["first_round"].tolist(), []
     for index, member in sorted(membership.members.items()):
@@ -99,42 +107,20 @@ def list_member_statuses(ledger: Ledger, membership: Membership) -> list[MemberS
     return statuses
 
 
-def _compute_unclipped_weights(
-    model: ModelProgress, is_added: Flags, excused_fraction: float
-) -> NDArray[np.float64]:
-    """Return each worker's exact share, or less if a model that forgets quickly would have less."""
+def _compute_other_limits(model: ModelProgress, is_added: Flags) -> NDArray[np.float64]:
+    """Return the limits on each weight that no repair serves: its start, absence and slowness."""
     accounts = model.accounts
-    missed_rates = accounts["missed_rate"] - model.extension_rate
     # With momentum, a model oscillates after a change of members, and settles half as fast.
     decay = math.sqrt(1 - RECENT_DISCOUNT)
     limits = [
-        1 - _compute_debts(model),
-        1 - missed_rates / (model.scheduled_rate or 1.0) + excused_fraction,
-        1 - accounts["deficit"] * (accounts["absent_count"] == 0),
-        1 - accounts["unprotected_deficit"],
-        1 - accounts["recent_deficit"],
         1 - accounts["initial_deficit"],
         1 - is_added * (decay ** accounts["step_count"] - decay**model.step_count),
         (1 - RECENT_DISCOUNT) ** accounts["absent_count"],
-        _compute_row_limits(accounts),
+        # A slow worker keeps its weight in each sum, but the model lacks the rows that it skips.
+        (1 - accounts["row_deficit"]) / _MIN_ROW_FRACTION,
     ]
-    weights: NDArray[np.float64] = np.min(limits, axis=0).clip(0, 1)
+    weights: NDArray[np.float64] = np.min(limits, axis=0)
     return weights
-
-
-def _compute_row_limits(accounts: Table) -> NDArray[np.float64]:
-    """A slow worker keeps its weight in each sum, but the model lacks the rows that it skips."""
-    has_trained, limits = accounts["step_count"] > 0, np.ones(len(accounts))
-    batch_counts = accounts["cursor"][has_trained] / accounts["step_count"][has_trained]
-    if has_trained.any() and (typical_count := np.median(batch_counts)):
-        limits[has_trained] = batch_counts / (_MIN_ROW_FRACTION * typical_count)
-    return limits
-
-
-def _compute_debts(model: ModelProgress) -> NDArray[np.float64]:
-    """Return each debt as a fraction of the share of a worker without one."""
-    debts: NDArray[np.float64] = model.accounts["debt"] / (model.share or 1.0)
-    return debts.clip(0, 1)
 
 
 def _apply_later_amendments(ledger: Ledger, membership: Membership) -> tuple[ModelProgress, Table]:

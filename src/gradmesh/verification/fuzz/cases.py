@@ -114,13 +114,16 @@ def create_case(
 
 
 def create_control_case(
-    case: FuzzCase, amendment_count: int | None = None, *, is_provisioned: bool = False
+    case: FuzzCase, starts: list[float] | None = None, *, is_provisioned: bool = False
 ) -> FuzzCase:
-    """Return the same job without faults, and with the first amendments, or all, at its start.
+    """Return the same job without faults, with its first amendments at `starts`, or all at 0.
 
     With `is_provisioned`, the job begins with the resulting members, so its first step has them.
     """
-    amendments = [(0.0, amendment) for _, amendment in case.scenario.amendments[:amendment_count]]
+    planned = [amendment for _, amendment in case.scenario.amendments]
+    amendments = list(
+        zip([0.0] * len(planned) if starts is None else starts, planned, strict=False)
+    )
     scenario = dataclasses.replace(case.scenario, faults=faults.FaultPlan(), amendments=amendments)
     if is_provisioned:
         members = list(scenario.create_membership(len(amendments)).members.values())

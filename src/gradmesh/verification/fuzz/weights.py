@@ -1,7 +1,6 @@
 """What the final model of a case must satisfy: its weights, its repairs and the named workers."""
 
-import math
-from collections import Counter
+from bisect import bisect_right
 from itertools import pairwise
 from typing import NamedTuple
 
@@ -20,9 +19,10 @@ _WEIGHT_TOLERANCE = 0.02
 _RECONNECTION_TIMEOUTS = 3
 # A job has churn after this many first absences of at most this fraction of the contributors.
 _CHURN_COUNT, _CHURN_FRACTION = 3, 0.1
-# It can then name the workers that the last steps lack: 40, or as many as sum to 4 peak rates.
-_RECENT_STEP_COUNT, _RECENT_PEAK_RATE_COUNT = 40, 4
-_MAX_SHORT_JOB_ROUNDS = 84
+# It can then name the workers that the last steps lack: 40, or as many as sum to 20 peak rates.
+_RECENT_STEP_COUNT, _RECENT_PEAK_RATE_COUNT = 40, 20
+# A model takes up to half of its schedule, or this many steps, to recover from an absence.
+_MIN_RECOVERY_ROUNDS = 64
 
 
 class _Step(NamedTuple):
@@ -37,12 +37,14 @@ class _Result(NamedTuple):
 
     Attributes:
         steps: All of the log. `model_steps` lacks those that a restore has discarded.
+        amendment_positions: That of the job when each amendment was logged.
     """
 
     trained: TrainedModel
     membership: Membership
     steps: list[_Step]
     model_steps: list[_Step]
+    amendment_positions: list[int]
 
 
 def check_result(trial: Trial, report: HistoryReport) -> None:
@@ -53,7 +55,9 @@ def check_result(trial: Trial, report: HistoryReport) -> None:
             # The other checks need a control job with the same schedule.
             return
         is_at_bound = _check_repairs(trial, result, report)
-        _check_weights(trial, result, is_at_bound or _has_churn(result), report)
+        # After a late addition, each parameter moves at a rate that its earlier gradients have set.
+        is_moving = not set(result.trained.missing_workers).isdisjoint(result.trained.added_workers)
+        _check_weights(trial, result, is_at_bound or is_moving or _has_churn(result), report)
         _check_named_workers(trial, result, is_at_bound, report)
 
 
@@ -68,7 +72,12 @@ def find_result(trial: Trial) -> _Result | None:
             membership = trial.simulator.scenario.create_membership(version)
             steps = _list_steps(lineage[::-1], membership, trial.case.empty_workers)
             trained = describe_model(model[: trial.case.weight_count], state, membership)
-            return _Result(trained, membership, *steps)
+            versions = [header.term // TERMS_PER_VERSION for header in lineage[::-1]]
+            positions = [
+                lineage[-1 - bisect_right(versions, index)].plan.position
+                for index in range(version)
+            ]
+            return _Result(trained, membership, *steps, positions)
     return None
 
 
@@ -131,10 +140,12 @@ def _check_weights(trial: Trial, result: _Result, is_repaid: bool, report: Histo
     if np.abs(_measure_weights(trial, result) - 1).max(initial=0) <= _WEIGHT_TOLERANCE:
         report.counts["results within 2%"] += 1
         return
-    changes = [item for item in result.membership.amendments if item.action != "waive"]
+    rounds = trial.case.scenario.settings.rounds
+    pairs = zip(result.membership.amendments, result.amendment_positions, strict=True)
+    starts = [position / rounds for amendment, position in pairs if amendment.action != "waive"]
     # After a repair, the first step of the model can have the added workers.
     is_restarted = bool(result.membership.list_added_workers()) and not result.trained.added_workers
-    control = Trial(create_control_case(trial.case, len(changes), is_provisioned=is_restarted))
+    control = Trial(create_control_case(trial.case, starts, is_provisioned=is_restarted))
     control.run_until_finished()
     control_result = find_result(control)
     assert control_result is not None
@@ -178,25 +189,23 @@ def _compute_loss_ratio(model: FloatVector, expected: FloatVector, indexes: list
 
 
 def _check_repairs(trial: Trial, result: _Result, report: HistoryReport) -> bool:
-    """Return whether the repairs have reached their bound."""
+    """Return whether the limit on repairs leaves at most one pass of the schedule."""
     rounds = trial.case.scenario.settings.rounds
     # A worker that has never reported its empty shard counts as absent from every step.
     unreported = trial.case.empty_workers.intersection(result.trained.missing_workers)
-    missed_counts = Counter(index for step in result.steps for index in step.absent | unreported)
+    absences = [step.absent | unreported for step in result.steps]
     added_rounds, membership = result.trained.round - rounds, result.membership
     report.counts["results with a repair"] += added_rounds > 0
     sizes = [len(membership.copy_version(i).members) for i in range(membership.version + 1)]
-    # A small job restores each absence separately, which is exact.
-    is_small = missed_counts and min(sizes) < MEMBERS_PER_ATTACKER
-    absence = max(missed_counts.values(), default=0)
-    if rounds <= _MAX_SHORT_JOB_ROUNDS:
-        absence = sum(bool(step.absent | unreported) for step in result.steps)
-    if added_rounds > min(2 * rounds, math.inf if is_small else absence):
-        message = f"repairs added {added_rounds} rounds, but the absences allow only {absence}"
+    departure_count = sum(bool(later - earlier) for earlier, later in pairwise([set(), *absences]))
+    limit = sum(map(bool, absences)) + departure_count * max(_MIN_RECOVERY_ROUNDS, rounds // 2)
+    # A small job prefers a restore, which is exact, to a shorter extension.
+    if departure_count and min(sizes) < MEMBERS_PER_ATTACKER:
+        limit = 2 * rounds
+    if added_rounds > min(2 * rounds, limit):
+        message = f"repairs added {added_rounds} rounds, but the absences allow only {limit}"
         report.add_finding("repair_length", message)
-    is_exempt = sizes[-1] < MEMBERS_PER_ATTACKER and not _has_churn(result)
-    absence = max(missed_counts[index] for index in membership.members)
-    return 0 < min(2 * rounds, math.inf if is_exempt else absence) <= added_rounds
+    return added_rounds >= rounds
 
 
 def _check_named_workers(

@@ -7,7 +7,7 @@ from msgspec import Struct
 
 from gradmesh.protocol.progress.accounts import ACCOUNT_TYPE, ModelProgress
 from gradmesh.protocol.progress.ledger import Ledger
-from gradmesh.protocol.progress.participation import WORKER_TYPE
+from gradmesh.protocol.progress.participation import WORKER_TYPE, is_small_job
 from gradmesh.protocol.progress.retention import Snapshot
 from gradmesh.protocol.progress.tables import Table
 from gradmesh.protocol.progress.version4 import accounts
@@ -30,11 +30,21 @@ def convert_ledger(ledger: Version4Ledger) -> Ledger:
             for item in ledger.snapshots
         ),
         has_unverified_weights=ledger.has_unverified_weights or hides_absences,
+        # Only a small job had named a worker for the rate that it had missed and repaid.
+        is_strict=not has_absences or (ledger.is_strict and is_small_job(ledger.workers)),
+        min_restore_index=ledger.snapshots[-1].index + 1,
+        complete_round=ledger.round * (not ledger.has_steady_churn),
     )
 
 
 def _convert_model(model: accounts.ModelProgress) -> ModelProgress:
     table = _copy_columns(model.accounts, ACCOUNT_TYPE)
+    # That column has a quarter of each absence.
+    table["deficit"] = np.maximum(table["deficit"], 4 * model.accounts["unprotected_deficit"])
+    has_trained = table["step_count"] > 0
+    batch_counts = table["cursor"][has_trained] / table["step_count"][has_trained]
+    if has_trained.any() and (median_count := np.median(batch_counts)):
+        table["row_deficit"][has_trained] = 1 - batch_counts / median_count
     return _copy_fields(model, ModelProgress, account_bytes=table.tobytes())
 
 

@@ -1,0 +1,138 @@
+"""Which absences count against a worker, and which changes a repair may cross."""
+
+import pytest
+
+from gradmesh.protocol import Validation
+from gradmesh.protocol.progress.ledger import StepUpdate
+from tests.progress.logs import JobLog
+from tests.progress.test_ledger import count_restores, start_churn
+from tests.steering.test_ledger import RATE, create_continuous_log
+
+
+@pytest.mark.parametrize("has_had_churn", [False, True])
+@pytest.mark.parametrize(("worker_count", "end"), [(12, 880), (20, 950), (100, 920)])
+def test_no_step_of_a_late_absence_remains_in_the_model(worker_count, end, has_had_churn):
+    log = JobLog(worker_count)
+    if has_had_churn:
+        start_churn(log)
+    log.append_rounds(870 - log.plan.position)
+    log.append_rounds(end - 870, [5])
+    assert not log.finish_job().missing_workers
+    assert len({step.contributors for step in log.list_steps()[100:]}) == 1
+
+
+def test_a_dead_worker_does_not_turn_separate_absences_into_churn():
+    log = JobLog(30)
+    log.append_rounds(300, [0])
+    for index in range(1, 6):
+        log.append_rounds(1, [0, index])
+        log.append_rounds(100, [0])
+    log.append_rounds(60, [0, 7])
+    assert log.finish_job([0]).missing_workers == (0,)
+    assert log.ledger.is_strict and count_restores(log) == 1
+
+
+def test_the_expected_rounds_include_no_repair_for_dead_workers():
+    log = JobLog(100, 600)
+    log.append_rounds(590, range(5))
+    assert log.ledger.remaining_rounds == 10
+
+
+@pytest.mark.parametrize(
+    ("action", "overrides", "restore_count"),
+    [
+        ("set", {RATE: 0.01}, 0),
+        ("set", {"training.batch_size": 8}, 0),
+        ("set", {"data.window": "1h"}, 0),
+        ("set", {"training.rounds": 900}, 0),
+        ("finish", {}, 0),
+        ("update", {}, 0),
+        ("set", {"network.reroute_rounds": 5, "training.max_repair_ratio": 3}, 1),
+        ("allow", {}, 1),
+    ],
+)
+def test_no_restore_crosses_a_change_of_rows_or_settings(action, overrides, restore_count):
+    log = JobLog(4, decay_rounds=300)
+    log.append_rounds(10)
+    log.append_rounds(300, [1])
+    log.append_amendment(action, 2, overrides=overrides)
+    log.append_rounds(50, [1])
+    log.finish_job()
+    assert count_restores(log) == restore_count
+
+
+def test_no_extension_is_made_at_a_rate_that_cannot_repair_the_absence():
+    log = JobLog(4, 400)
+    log.append_rounds(280, [1])
+    log.append_amendment("set", overrides={RATE: 0.01})
+    while not log.plan.is_final:
+        log.append_round(rate=0.01 * (1 - log.plan.position / 400))
+    assert (log.summarize_weights().missing_workers, log.plan.round) == ((1,), 400)
+
+
+@pytest.mark.parametrize("max_repair_ratio", [0, None])
+def test_an_added_workers_absence_counts_against_its_own_steps(max_repair_ratio):
+    log = JobLog(30, max_repair_ratio=max_repair_ratio)
+    start_churn(log)
+    log.append_rounds(700)
+    for index in (30, 31):
+        log.append_amendment("add", index)
+    log.append_rounds(10)
+    log.append_rounds(10, [31])
+    weights, shares = log.finish_job().applied_weights, log.compute_shares()
+    assert weights[31] <= shares[31] / shares[30] + 1e-9
+    assert (weights[31] >= 0.98) == (max_repair_ratio is None)
+
+
+def test_a_worker_that_is_added_after_a_lower_batch_size_is_not_named():
+    log = JobLog(local_steps=32)
+    log.append_rounds(300)
+    log.append_amendment("set", overrides={"training.local_steps": 1})
+    log.append_amendment("add", 6)
+    assert not log.finish_job().missing_workers
+
+
+def test_a_continuous_job_names_a_worker_that_has_lately_read_few_rows():
+    log = create_continuous_log()
+    log.append_amendment("set", overrides={"training.local_steps": 64})
+    log.append_rounds(1000)
+    log.append_rounds(400, step_counts={3: 1})
+    assert log.summarize_weights().missing_workers == (3,)
+    log.append_rounds(30)
+    assert not log.summarize_weights().missing_workers
+
+
+def test_a_continuous_job_forgets_a_clip_with_its_average():
+    log = create_continuous_log()
+    log.append_rounds(500, clip_factors={3: 0.5})
+    log.append_rounds(100)
+    assert log.summarize_weights().clipped_workers == {3: pytest.approx(1 - 0.5 * 0.98**100)}
+    log.append_rounds(100)
+    assert not log.summarize_weights().clipped_workers
+
+
+def test_a_clip_of_all_workers_is_reported():
+    log = JobLog(20, 100)
+    log.append_rounds(100, clip_factors=dict.fromkeys(range(20), 0.5))
+    assert len(log.finish_job().clipped_workers) == 20
+
+
+def test_a_continuous_jobs_average_lacks_an_added_worker_at_first():
+    log = create_continuous_log()
+    log.append_rounds(500)
+    log.append_amendment("add", 6)
+    log.append_rounds(150)
+    assert log.summarize_weights().missing_workers == (6,)
+    log.append_rounds(150)
+    assert not log.summarize_weights().missing_workers
+
+
+def test_a_skip_of_rounds_follows_the_step_whose_totals_have_the_former_rate():
+    log = JobLog(20, 1000, validation_rounds=10)
+    while (plan := log.plan).needs_gradients:
+        validations = dict.fromkeys(range(20), Validation(2.0, 1.0))
+        if isinstance(update := log.append_round(validations=validations), StepUpdate):
+            assert update.position == plan.position
+            is_skip = log.plan.position > plan.position + 1
+            assert not is_skip or log.plan.min_model_number == log.plan.model_number
+    assert log.ledger.skipped_rounds > 500
