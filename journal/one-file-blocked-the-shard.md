@@ -21,3 +21,7 @@ A restart trains on the other files. Both report the file, and `status` fails. A
 After an invalid file, a start validated all newer files, which can be terabytes, and in segments on the training thread. It now stops after 256 MiB of valid ones.
 
 Tests: `tests/data/test_scan_failures.py`. Those in `test_changed_files.py` that required an exit now require the other rows and the report.
+`test_random_changes.py` mixes invalid files, deletions, window changes and restarts, and compares the rows with a model of the directory. It passed 20 seeds in memory and 20 with a small budget, and keeps two of each.
+
+One real worker had a shard in segments: 17 million rows of 99 features, 6.3 GiB encoded. It took a new file beside an invalid one, was killed and restarted, and then lost and gained a file.
+After each event its batches came from exactly the valid files, and `status` failed only while the invalid one existed. It had at most 780 MiB resident and 3.3 GB of cache at those four times.

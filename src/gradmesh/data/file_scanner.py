@@ -4,17 +4,13 @@ import copy
 import math
 import re
 from collections import defaultdict
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from concurrent.futures import CancelledError
-from contextlib import contextmanager
 from pathlib import Path
-from typing import NamedTuple
 
-import xxhash
 from msgspec.structs import replace
 
 from gradmesh.data.config import DataConfig
-from gradmesh.data.csv_files import get_codec, is_blank, open_decompressed
 from gradmesh.data.data_file import DataFile
 from gradmesh.data.file_history import (
     FileListing,
@@ -24,16 +20,21 @@ from gradmesh.data.file_history import (
     list_file_versions,
     read_file_version,
 )
-from gradmesh.data.files import is_parquet, translate_read_errors
+from gradmesh.data.file_prefixes import (
+    FileIdentity,
+    begins_with,
+    has_line_break,
+    is_empty,
+    read_identity,
+    suppress_content_errors,
+)
+from gradmesh.data.files import is_parquet
 from gradmesh.data.reader import check_columns
 from gradmesh.data.sampler import SourceReader
 from gradmesh.data.tables.snapshot import TableEntry
 from gradmesh.data.time_window import list_sources_since
-from gradmesh.errors import GradmeshError, InputError, ReadError, is_io_error, translate_os_errors
-from gradmesh.paths import read_range, suppress_absence
+from gradmesh.errors import GradmeshError, InputError, ReadError, is_io_error
 
-_TAIL_BYTES = 4096
-_BLOCK_BYTES = 1 << 20
 # A file that is being rewritten delays other changes for this many scans.
 _MAX_REWRITE_SCAN_COUNT = 10
 # After an invalid file, `drop_invalid_files` validates this many bytes of valid files.
@@ -41,13 +42,6 @@ _MAX_SEARCHED_BYTES = 256 << 20
 _DELAY_CONSEQUENCE = (
     "other changes to the shard take effect once it is valid and unchanged, or deleted"
 )
-
-
-class _Identity(NamedTuple):
-    """Recognizes a version after its file was renamed or copied."""
-
-    inode: int
-    tail_digest: int
 
 
 class FileScanner:
@@ -80,7 +74,7 @@ class FileScanner:
         # The rejected versions that are validated again, because the window has changed.
         self._outdated_verdicts: set[FileVersion] = set()
         self._listing_problems: list[str] = []
-        self._identities: dict[FileVersion, _Identity] = {}
+        self._identities: dict[FileVersion, FileIdentity] = {}
         # By file name: the number of consecutive scans that found a rewrite still changing.
         self._rewrite_scan_counts: dict[str, int] = {}
 
@@ -118,7 +112,7 @@ class FileScanner:
         """
         files = self.list_files(accepted_files, is_scan=True)
         # `restore_files` may replace the attribute on another thread.
-        identities = defaultdict(lambda: _Identity(0, 0), self._identities)
+        identities = defaultdict(lambda: FileIdentity(0, 0), self._identities)
         was_delayed, self.is_delayed = self.is_delayed, False
         previous_files, self._previous_files = self._previous_files, frozenset(files)
         self._verdicts = {
@@ -135,7 +129,7 @@ class FileScanner:
             for version in new_files
             if (old := accepted.get(version.name))
             if version.size >= old.size
-            or not any(_begins_with(files[new], old.size, identities[old]) for new in new_files)
+            or not any(begins_with(files[new], old.size, identities[old]) for new in new_files)
         }
         skipped_files = {
             version
@@ -165,12 +159,12 @@ class FileScanner:
         for version, file in skipped.items():
             if (old := accepted.get(version.name)) is None:
                 continue
-            is_appended = _begins_with(file, old.size, identities[old])
+            is_appended = begins_with(file, old.size, identities[old])
             if is_appended and self._has_valid_prefix(file, version.size, old.size):
                 files[old] = replace(file, byte_count=old.size)
-            elif any(_begins_with(other, old.size, identities[old]) for other in added):
+            elif any(begins_with(other, old.size, identities[old]) for other in added):
                 # The new log may never have the same size in two scans.
-                with _suppress_content_errors():
+                with suppress_content_errors():
                     self._check_file(file, None)
                     files[version] = file
             elif identities[old].inode != identities[version].inode or self._verdicts.get(version):
@@ -216,7 +210,7 @@ class FileScanner:
             if (new := versions.get(old.name))
             and old not in files
             and (new.size >= old.size and new.table_digest == old.table_digest)
-            and _read_identity(files[new].path, old.size).tail_digest == digest
+            and read_identity(files[new].path, old.size).tail_digest == digest
         )
 
     def restore_files(
@@ -264,7 +258,7 @@ class FileScanner:
         valid_files = [file for version, file in new_files.items() if version in restored]
         candidates = [*valid_files, *skipped.values()] if skipped else []
         missing = {
-            old: _Identity(0, tail_digests.get(old) or self._infer_tail_digest(old, candidates))
+            old: FileIdentity(0, tail_digests.get(old) or self._infer_tail_digest(old, candidates))
             for old in accepted_files - restored.keys()
         }
         for _, version in self._keep_rotated_rows(restored, missing, valid_files, skipped):
@@ -277,7 +271,7 @@ class FileScanner:
         """Return the current files that are valid, also if they are still growing."""
         valid_files = {}
         for version, file in self.list_files().items():
-            with _suppress_content_errors():
+            with suppress_content_errors():
                 if not file.table_entry:
                     self._check_file(file, None)
                 valid_files[version] = file
@@ -326,7 +320,7 @@ class FileScanner:
         for version in accepted_files.union(files):
             self._check_cancellation()
             try:
-                identities[version] = self._identities.get(version) or _read_identity(
+                identities[version] = self._identities.get(version) or read_identity(
                     self._shard / version.name, version.size
                 )
             except ReadError as error:
@@ -354,9 +348,9 @@ class FileScanner:
             if old is None or old.table_digest != version.table_digest:
                 continue
             # A copy of a shard has other modification times. A scan validates it again.
-            with _suppress_content_errors():
+            with suppress_content_errors():
                 if old == version or (
-                    tail_digests.get(old, 0) in (0, _read_identity(file.path, old.size).tail_digest)
+                    tail_digests.get(old, 0) in (0, read_identity(file.path, old.size).tail_digest)
                     and (
                         old.size == version.size
                         or self._has_valid_prefix(file, version.size, old.size)
@@ -376,13 +370,13 @@ class FileScanner:
         for file in candidates:
             has_rotated_name = is_recreated or re.match(pattern, file.path.name)
             if has_rotated_name and self._has_valid_prefix(file, file.byte_count or 0, old.size):
-                return _read_identity(file.path, old.size).tail_digest
+                return read_identity(file.path, old.size).tail_digest
         return 0
 
     def _keep_rotated_rows(
         self,
         files: FileListing,
-        missing: dict[FileVersion, _Identity],
+        missing: dict[FileVersion, FileIdentity],
         added: list[DataFile],
         skipped: FileListing,
     ) -> list[tuple[FileVersion, FileVersion]]:
@@ -396,10 +390,10 @@ class FileScanner:
             for version, file in skipped.items():
                 if (
                     all(version.name != other.name for other in files)
-                    and _begins_with(file, old.size, identity)
-                    and not any(_begins_with(other, old.size, identity) for other in added)
+                    and begins_with(file, old.size, identity)
+                    and not any(begins_with(other, old.size, identity) for other in added)
                 ):
-                    found = _read_identity(file.path, old.size)
+                    found = read_identity(file.path, old.size)
                     if found.tail_digest == identity.tail_digest:
                         prefix = replace(old, name=version.name)
                         files[prefix] = replace(file, byte_count=old.size)
@@ -430,12 +424,12 @@ class FileScanner:
     def _check_file(self, file: DataFile, accepted: FileVersion | None) -> None:
         """A file with the size of its `accepted` version is not truncated, however it ends."""
         size = file.byte_count or 0
-        if accepted and accepted.size != size and _is_empty(file):
+        if accepted and accepted.size != size and is_empty(file):
             raise InputError(
                 f"{file}: the file has become empty, so an overwrite may have failed; write it "
                 "again, with only its header if it has no rows, or delete it"
             )
-        if not (accepted and accepted.size == size) and not _has_line_break(file, size - 1, size):
+        if not (accepted and accepted.size == size) and not has_line_break(file, size - 1, size):
             raise InputError(
                 f"{file}: the last line has no line break, so the file may be truncated; "
                 "copy it again, or add the line break"
@@ -449,7 +443,7 @@ class FileScanner:
             if size == prefix_size or (
                 size > prefix_size
                 and not is_parquet(file.path)
-                and _has_line_break(file, prefix_size - 1, prefix_size + 1)
+                and has_line_break(file, prefix_size - 1, prefix_size + 1)
             ):
                 self._check_rows(replace(file, byte_count=prefix_size))
                 return True
@@ -476,62 +470,9 @@ class FileScanner:
             raise CancelledError
 
 
-@contextmanager
-def _suppress_content_errors() -> Iterator[None]:
-    try:
-        yield
-    except InputError as error:
-        if is_io_error(error):
-            raise
-
-
 def _describe_consequence(file: DataFile, error: InputError) -> str:
     if isinstance(error, ReadError):
         return "The file is read again in each scan"
     if file.table_entry:
         return "No version of the table that has this file is used"
     return "The file is not used until it changes"
-
-
-def _is_empty(file: DataFile) -> bool:
-    """Return whether it has not even a header."""
-    with translate_read_errors(file.path):
-        return not file.byte_count or (not is_parquet(file.path) and is_blank(file))
-
-
-def _has_line_break(file: DataFile, start: int, stop: int) -> bool:
-    """Search a byte range of plain text. Other formats pass, since trailers show a truncation."""
-    if start < 0 or get_codec(file) or is_parquet(file.path):
-        return True
-    with translate_read_errors(file.path):
-        content = read_range(file.path, start, stop)
-    return b"\n" in content or b"\r" in content
-
-
-def _begins_with(file: DataFile, size: int, identity: _Identity) -> bool:
-    """Return whether `file` has the `size` bytes of `identity` first, possibly compressed."""
-    with _suppress_content_errors():
-        return bool(identity.tail_digest) and (
-            _read_identity(file.path, size).tail_digest == identity.tail_digest
-            or xxhash.xxh3_64_intdigest(_read_decompressed_tail(file, size)) == identity.tail_digest
-        )
-    return False
-
-
-def _read_identity(path: Path, size: int) -> _Identity:
-    with translate_os_errors(path), suppress_absence():
-        tail = read_range(path, max(size - _TAIL_BYTES, 0), size)
-        return _Identity(path.stat().st_ino, xxhash.xxh3_64_intdigest(tail))
-    return _Identity(0, 0)
-
-
-def _read_decompressed_tail(file: DataFile, size: int) -> bytes:
-    """Return the tail of the first `size` bytes, or none if `file` is shorter or uncompressed."""
-    if not get_codec(file):
-        return b""
-    tail = b""
-    with translate_read_errors(file.path), open_decompressed(file) as stream:
-        while size and (block := stream.read(min(size, _BLOCK_BYTES))):
-            tail = (tail + block)[-_TAIL_BYTES:]
-            size -= len(block)
-    return b"" if size else tail
