@@ -4,6 +4,10 @@ from pathlib import Path
 
 import pytest
 
+import gradmesh
+from gradmesh.client.run_directory import RunDirectory
+from gradmesh.client.states import read_newest_state
+from gradmesh.storage.store import get_checkpoint_name
 from tests.workspace import TRAIN
 
 OUTPUT = ("--output", "exported.safetensors")
@@ -37,3 +41,13 @@ def test_an_export_that_skips_a_corrupt_log_warns(workspace):
 
     assert f"{directory} is corrupt" in process.communicate()[1]
     assert process.returncode == 0 and Path(OUTPUT[1]).exists()
+
+
+def test_an_export_skips_a_worker_whose_final_checkpoint_is_damaged(workspace):
+    expected = gradmesh.export_model("run", "intact.safetensors").model
+    newest = read_newest_state(run := RunDirectory(Path("run")), range(2))
+    name = get_checkpoint_name(newest.committed.plan.list_certified_checkpoints()[-1].digest)
+    path = run.get_state_directory(newest.hard_state.owner.index) / name
+    path.write_bytes(path.read_bytes()[::-1])
+
+    assert gradmesh.export_model("run", OUTPUT[1]).model.tobytes() == expected.tobytes()

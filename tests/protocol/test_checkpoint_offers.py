@@ -32,4 +32,4 @@ def test_a_head_of_a_later_term_than_the_base_gets_a_checkpoint(
     replicator = Replicator(log, Mock(), Mock(), Mock(), {checkpoint.digest}, lambda: None, Mock())
     replicator.offer_entries(link, is_root=False, has_stripes=False)
     messages = [call.args[-1] for call in link.offer_message.call_args_list]
-    assert (CheckpointOffer(checkpoint, second.signed) in messages) == needs_checkpoint
+    assert (CheckpointOffer(checkpoint, second.signed, head) in messages) == needs_checkpoint

@@ -3,11 +3,20 @@
 import msgspec
 import pytest
 
-from gradmesh.protocol import Amendment, CheckpointId, EntryId
+from gradmesh.protocol import Amendment, CheckpointId, EntryId, read_checkpoint
 from gradmesh.protocol.progress.accounts import ModelProgress
 from gradmesh.protocol.progress.retention import Snapshot, is_checkpoint_due
-from gradmesh.storage.store import get_checkpoint_name
-from tests.protocol.cluster import list_events, run_to_position, run_until
+from gradmesh.simulation.scenario import Timing
+from gradmesh.simulation.weight_test import create_topology
+from gradmesh.storage.store import ReadOnlyStore, get_checkpoint_name
+from tests.protocol.cluster import (
+    create_simulator,
+    find_leader,
+    list_events,
+    run_exactly_until,
+    run_to_position,
+    run_until,
+)
 from tests.protocol.operations import assert_resumes, start_job, start_workers, stop_workers
 
 
@@ -70,3 +79,53 @@ def test_a_checkpoint_that_all_workers_may_have_skipped_is_not_awaited(is_discar
     snapshots[70] = Snapshot(70, 70, model, certified if has_later else None)
 
     assert is_checkpoint_due(snapshots, 64, 64) == (is_discarded or has_later)
+
+
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_a_worker_whose_only_source_has_a_damaged_checkpoint_catches_up(is_deleted):
+    topology = create_topology([3, 1], {0: [0], 1: [0]}, outbound_only=[3])
+    network = {"reroute_rounds": 10_000}
+    simulator = create_simulator(topology, 10_000, network=network)
+    run_to_position(simulator, 5)
+    stop_workers(simulator, [3])
+    run_to_position(simulator, 200)
+    leader = simulator.workers[find_leader(simulator)]
+    start_workers(simulator, [3])
+    run_exactly_until(simulator, lambda: simulator.workers[3].node)
+    for digest in leader.node.files.digests:
+        if is_deleted:
+            leader.disk.delete(get_checkpoint_name(digest))
+        else:
+            damage_checkpoint(leader, digest)
+
+    run_until(simulator, lambda: (simulator.workers[3].get_status().round or 0) > 250, 6)
+
+    assert any(log.event == "invalid_version" for _, log in leader.events)
+
+
+def test_damaged_checkpoints_that_nobody_reads_are_replaced():
+    simulator = create_simulator(create_topology([3]), 10_000, timing=Timing(round_seconds=0.3))
+    run_to_position(simulator, 70)
+    worker = simulator.workers[1]
+    checkpoints = worker.node.state.plan.list_certified_checkpoints()
+    for checkpoint in checkpoints:
+        damage_checkpoint(worker, checkpoint.digest)
+
+    run_until(simulator, lambda: len(list_events(simulator, "invalid_version")) == 2, 30)
+    simulator.queue.run_for(2)
+
+    store = ReadOnlyStore(worker.disk)
+    assert [read_checkpoint(store, item).entry.index for item in checkpoints] == [0, 64]
+
+
+def test_a_damaged_reference_is_reported_to_the_learner_and_replaced():
+    simulator = start_job(3)
+    worker = simulator.workers[1]
+    reference = worker.node.replica.find_reference(0)
+    damage_checkpoint(worker, reference.digest)
+
+    assert reference.read_parameters() is None
+
+    run_until(simulator, lambda: list_events(simulator, "invalid_version"), 0.2)
+    run_until(simulator, lambda: reference.digest in worker.node.files.digests, 1)
+    assert reference.read_parameters() is not None

@@ -3,6 +3,7 @@
 import json
 import logging
 import re
+from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
 
@@ -88,9 +89,9 @@ def export_model(path: Path, output_path: Path, worker_index: int | None = None)
         kit = load_kit(run.kits_directory)
         manifest, kit_amendments = kit.manifest, kit.signed_amendments
         allow_factory_import(manifest.job.model.factory, Path(run.read_record().job_directory))
-        path = _select_state_directory(run, worker_index)
+        directories = _iterate_state_directories(run, worker_index)
     elif is_state_directory(path) and worker_index is None:
-        manifest, kit_amendments = read_manifest(path), ()
+        manifest, kit_amendments, directories = read_manifest(path), (), iter([path])
         allow_factory_import(manifest.job.model.factory, Path.cwd())
     else:
         raise InputError(
@@ -126,9 +127,18 @@ def export_model(path: Path, output_path: Path, worker_index: int | None = None)
         is_finished = is_job_over(state.committed.ledger, membership)
         return _export_checkpoint(checkpoint, output_path, manifest, membership, is_finished)
 
-    if (trained := read_state_directory(path, export_state, _raise_corruption_error)) is None:
-        raise GradmeshError(f"{path} has no trained model; retry once the worker is training")
-    return trained
+    errors: list[CorruptLogError] = []
+    for path in directories:
+        error_count = len(errors)
+        if trained := read_state_directory(path, export_state, errors.append):
+            for error in errors:
+                _log_corruption_warning(error)
+            return trained
+        if len(errors) == error_count:
+            break
+    if errors:
+        _raise_corruption_error(errors[0])
+    raise GradmeshError(f"{path} has no trained model; retry once the worker is training")
 
 
 def _compute_model(
@@ -220,24 +230,29 @@ def _read_module_layout(state: LearnerState) -> ParameterLayout:
     return ParameterLayout(TensorSpec(name, tuple(shape)) for name, shape in tensors)
 
 
-def _select_state_directory(run: RunDirectory, worker_index: int | None) -> Path:
+def _iterate_state_directories(run: RunDirectory, worker_index: int | None) -> Iterator[Path]:
+    """Yield the newest first. A checkpoint can be damaged although its worker's log is intact."""
     membership = load_kit(run.kits_directory).create_membership()
-    if worker_index is None:
-        errors: list[CorruptLogError] = []
-        newest = read_newest_state(run, membership.members, errors.append)
-        if errors and newest is None:
+    if worker_index is not None:
+        if not 0 <= worker_index < membership.index_count:
+            raise InputError(
+                f"{run.path} has no worker {worker_index}; use an index from 0 to "
+                f"{membership.index_count - 1}"
+            )
+        yield run.get_state_directory(worker_index)
+        return
+    errors: list[CorruptLogError] = []
+    indexes = set(membership.members)
+    if (newest := read_newest_state(run, indexes, errors.append)) is None:
+        if errors:
             _raise_corruption_error(errors[0])
-        for error in errors:
-            _log_corruption_warning(error)
-        worker_index = newest.hard_state.owner.index if newest else None
-    if worker_index is None:
         raise GradmeshError(f"{run.path} has no trained model; retry once it is training")
-    if not 0 <= worker_index < membership.index_count:
-        raise InputError(
-            f"{run.path} has no worker {worker_index}; use an index from 0 to "
-            f"{membership.index_count - 1}"
-        )
-    return run.get_state_directory(worker_index)
+    for error in errors:
+        _log_corruption_warning(error)
+    while newest:
+        yield run.get_state_directory(index := newest.hard_state.owner.index)
+        indexes.remove(index)
+        newest = read_newest_state(run, indexes)
 
 
 def _raise_corruption_error(error: CorruptLogError) -> None:

@@ -12,10 +12,11 @@ from gradmesh.protocol.outbox import Outbox
 from gradmesh.protocol.overlay.checkpoints import CheckpointFiles
 from gradmesh.protocol.overlay.copies import VectorExchange
 from gradmesh.protocol.overlay.discovery import Discovery
+from gradmesh.protocol.overlay.downloads import CheckpointDownloader
 from gradmesh.protocol.overlay.gossip import Gossip
 from gradmesh.protocol.overlay.links import LinkTable
 from gradmesh.protocol.overlay.notices import NoticeBoard
-from gradmesh.protocol.overlay.rejoining import RejoinRequest
+from gradmesh.protocol.overlay.rejoining import CatchUpMonitor, RejoinRequest
 from gradmesh.protocol.overlay.replication import Replicator
 from gradmesh.protocol.overlay.stripes import StripeExchange
 from gradmesh.protocol.overlay.timeouts import Timeouts
@@ -67,6 +68,7 @@ class Components:
         stripes = StripeExchange(links, max_bytes, incarnation)
         self.vectors = vectors = VectorExchange(links, self.log.head, stripes)
         self.files = files = CheckpointFiles(store, links, emit)
+        self.downloader = CheckpointDownloader(store, links, files, emit)
         self.read_stripe = files.read_stripe
         self.replica = Replica(job_log, learner, store, files, emit)
         self.contributor = Contributor(settings, index, learner, self.replica.find_reference)
@@ -76,6 +78,7 @@ class Components:
         self.notices = NoticeBoard(index, signer)
         self.completion = Completion(job_log, store, files, self.notices, network, emit)
         self.timeouts, self.rejoin = Timeouts(network), RejoinRequest(network)
+        self.catch_up = CatchUpMonitor()
         self.checker = SumChecker(index, signer, incarnation, links, emit)
         self.election = Election(
             index, incarnation, verifier, state.hard_state.certificate, network.link_timeout_seconds

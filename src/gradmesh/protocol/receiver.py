@@ -103,7 +103,7 @@ class Receiver:
             case messages.StripeRequest():
                 parts.files.receive_request(link, message, now)
             case messages.Stripe():
-                parts.files.receive_stripe(link, message, now)
+                parts.downloader.receive_stripe(link, message, now)
                 self._rounds.fetch_key = None
 
     def _distrust_link(self, link: Link) -> None:

@@ -7,6 +7,7 @@ from gradmesh.errors import InputError
 from gradmesh.protocol.components import Components
 from gradmesh.protocol.consensus.roster import format_term
 from gradmesh.protocol.progress.follower import Follower, StartVerifier
+from gradmesh.protocol.progress.replica import MAX_REPLAYED_COUNT
 from gradmesh.protocol.reduce.context import RoundContext
 from gradmesh.protocol.reduce.deadlines import Subtree
 from gradmesh.protocol.reduce.proposals import ProposedEntry
@@ -35,6 +36,7 @@ class RoundKeeper:
             parts.verifier,
             store,
             parts.files,
+            parts.downloader,
             verify_start,
             parts.emit,
             self._handle_head,
@@ -56,6 +58,13 @@ class RoundKeeper:
             router.silent_mask & ~self.roles.recent_mask,
             router.rejoining_mask | parts.rejoin.is_active << parts.index,
         )
+
+    @property
+    def is_behind(self) -> bool:
+        """Whether the learner lacks more of the job's log than a short pause explains."""
+        parts = self._parts
+        backlog = max(parts.catch_up.job_index, parts.log.head.index) - parts.replica.index
+        return self.follower.is_fetching_base or backlog > MAX_REPLAYED_COUNT
 
     def handle_amendments(self, signed_amendments: Iterable[bytes], now: float) -> None:
         """Apply an operator's amendments. Raise ValueError as `apply_amendments` does."""
@@ -113,15 +122,34 @@ class RoundKeeper:
 
     def poll_learner(self, now: float) -> None:
         parts = self._parts
-        router, training = self.roles.router, parts.training
+        router, training, replica = self.roles.router, parts.training, parts.replica
         if self.fetch_key != (key := (parts.log.head, len(parts.files.digests))):
             self.fetch_key = key
             sources = sorted(parts.links.live_links, key=lambda link: link is not router.parent)
-            self.follower.poll(sources, training.will_save_checkpoint, now)
-        is_fetching_base = self.follower.is_fetching_base
-        training.poll(self.roles.inbox.context, router, now, is_fetching_base=is_fetching_base)
-        if parts.is_over and (parts.replica.is_current or training.is_stalled):
+            is_idle = not (self.is_behind or replica.is_writing or replica.has_unwritten_checkpoint)
+            required = replica.list_required_checkpoints()
+            self.follower.poll(
+                sources, required, training.will_save_checkpoint, now, is_idle=is_idle
+            )
+        if replica.has_unwritten_checkpoint and not replica.is_writing:
+            self.delete_checkpoints(now)
+            replica.write_checkpoint()
+        training.poll(
+            self.roles.inbox.context,
+            router,
+            now,
+            is_fetching_base=self.follower.is_fetching_base,
+            is_catching_up=parts.catch_up.is_gaining,
+        )
+        if parts.is_over and (replica.is_current or training.is_stalled):
             parts.completion.read_result()
+
+    def delete_checkpoints(self, now: float) -> None:
+        """The file that is being written may replace one that nothing lists yet."""
+        parts = self._parts
+        if not parts.replica.is_writing:
+            needed = [item.digest for item in self.follower.list_needed_checkpoints()]
+            parts.files.delete_checkpoints(needed + parts.replica.list_own_digests(), now)
 
     def poll_roles(self, now: float) -> None:
         parts = self._parts

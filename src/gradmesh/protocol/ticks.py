@@ -30,9 +30,9 @@ class Ticker:
         parts.committer.request_sync()
         if roles.router.parent:
             parts.training.time_transfers(roles.router.parent, tick_seconds)
-        if (own_digests := parts.replica.list_own_digests()) is not None:
-            needed = [item.digest for item in self._rounds.follower.list_needed_checkpoints()]
-            parts.files.delete_checkpoints(needed + own_digests, now)
+        self._update_catch_up(now)
+        self._rounds.delete_checkpoints(now)
+        parts.files.scrub_checkpoints(now)
         is_silent = now >= self._rounds.progressed_at + network.liveness_timeout_seconds
         parts.waits.is_waiting = is_silent and not parts.is_final
         parts.waits.update_state(roles, self._rounds.subtree, parts.completion.finished_mask, now)
@@ -51,6 +51,26 @@ class Ticker:
             discovery.probe_workers(absent_mask, now)
         if not parts.is_final:
             self._check_progress(now)
+
+    def _update_catch_up(self, now: float) -> None:
+        parts, follower, monitor = self._parts, self._rounds.follower, self._parts.catch_up
+        parent, network = self._rounds.roles.router.parent, parts.settings.network
+        index, position = parts.log.head.index, parts.state.plan.position
+        head_index = parent.head.index if parent else index
+        monitor.observe_parent(head_index, now, network.start_timeout_seconds)
+        if not self._rounds.is_behind:
+            monitor.reset_state()
+            return
+        if header := follower.offered_header:
+            index, position = header.index, header.plan.position
+        rounds = parts.settings.apply_overrides(parts.state.plan.overrides).rounds
+        monitor.update_state(
+            parts.replica.index,
+            rounds - position - (monitor.job_index - index),
+            now,
+            network.liveness_timeout_seconds,
+            is_fetching_base=follower.is_fetching_base,
+        )
 
     def _check_progress(self, now: float) -> None:
         parts, network = self._parts, self._parts.settings.network
@@ -75,6 +95,7 @@ class Ticker:
             roles.watchdog.check_progress(pushed_at, inbox.context.present_mask, now)
         is_absent = not inbox.context.contributor_mask >> parts.index & 1
         is_absent |= self._rounds.follower.is_fetching_base
+        is_absent &= not parts.catch_up.is_gaining
         parts.rejoin.update_state(
             now,
             is_absent=is_absent and roster.attacker_count > 0 and inbox.context.needs_totals,

@@ -95,8 +95,11 @@ def write_kit(directory: Path, kit: Kit) -> None:
     credentials = kit.credentials
     write_atomically(directory / PRIVATE_KEY_FILE_NAME, credentials.private_key_pem, PRIVATE_MODE)
     write_atomically(directory / CERTIFICATE_FILE_NAME, credentials.certificate_pem)
-    # Otherwise the marker would outlast a first start on another machine.
-    if kit.index is not None and is_single_machine(kit.manifest.members):
+    # A marker would outlast a first start on another machine. An only worker needs it to start.
+    members = kit.manifest.members
+    if kit.index is not None and (
+        is_single_machine(members) or (kit.index, len(members)) == (0, 1)
+    ):
         mark_first_start(kit.manifest.job_id, kit.index)
     if kit.signed_amendments:
         write_amendments(directory, kit.signed_amendments)

@@ -107,8 +107,9 @@ class _Validator:
         if reference is None:
             return Validation(loss)
         if (key := (reference.digest, revision)) not in self._reference_losses:
-            reference_loss = self._compute_mean_loss(reference.read_parameters(), batches)
-            self._reference_losses = {key: reference_loss}
+            if (reference_parameters := reference.read_parameters()) is None:
+                return Validation(loss)
+            self._reference_losses = {key: self._compute_mean_loss(reference_parameters, batches)}
         return Validation(loss, self._reference_losses[key])
 
     @np.errstate(over="ignore", invalid="ignore")

@@ -1,43 +1,35 @@
-"""The checkpoints on a worker's disk, and their transfer in stripes between neighbors."""
+"""The checkpoints on a worker's disk: it verifies, serves and deletes them."""
 
 import math
-from collections.abc import Callable, Collection, Iterable, Sequence
-from dataclasses import dataclass, field
+from collections import deque
+from collections.abc import Callable, Collection
 from functools import partial
 
 from blake3 import blake3
 
 from gradmesh.arrays import Buffer
 from gradmesh.protocol.overlay.links import Link, LinkTable
-from gradmesh.protocol.wire.actions import ActionSink, Compute
-from gradmesh.protocol.wire.entries import CheckpointId
+from gradmesh.protocol.wire.actions import ActionSink, Compute, Log
 from gradmesh.protocol.wire.messages import Stripe, StripeRequest
 from gradmesh.protocol.wire.records import Store
 from gradmesh.protocol.wire.vectors import STRIPE_BYTES
 
-_WINDOW_STRIPE_COUNT = 4
-
-
-@dataclass(slots=True)
-class _Download:
-    """`source` is None between two attempts. The stripes so far are kept for the next."""
-
-    checkpoint: CheckpointId
-    source: Link | None = None
-    progressed_at: float = 0.0
-    stripes: dict[int, Buffer] = field(default_factory=dict)
-
-    def list_missing_offsets(self) -> list[int]:
-        offsets = range(0, self.checkpoint.size, STRIPE_BYTES)
-        return [offset for offset in offsets if offset not in self.stripes]
+# The pause after a periodic verification is this multiple of its duration, and at least a minimum.
+_SCRUB_PAUSE_FACTOR = 100
+_MIN_SCRUB_PAUSE_SECONDS = 5.0
+# On a narrow link, the request for the next stripe can follow this much later.
+_PIN_SECONDS = 60.0
+_MAX_PINNED_COUNT = 2
 
 
 class CheckpointFiles:
-    """Downloads one checkpoint at a time, from one neighbor at a time.
+    """A damaged file is deleted, so that the worker fetches an intact copy like any missing one.
 
     Attributes:
         digests: Those of the checkpoints that are durable.
         served_at: When a neighbor last asked for a stripe of each.
+        awaited_at: When a neighbor last asked urgently for each one that this worker lacks.
+        unreadable_digests: Any thread may append one whose read has failed.
     """
 
     def __init__(self, store: Store, links: LinkTable, emit: ActionSink) -> None:
@@ -46,41 +38,51 @@ class CheckpointFiles:
         self._emit = emit
         self.digests = set(store.list_checkpoints())
         self.served_at: dict[bytes, float] = {}
-        self._download: _Download | None = None
-        self._retry_times: dict[tuple[Link, bytes], float] = {}
-        self._attempt_count = 0
-        self._is_writing = False
-
-    def fetch_checkpoints(
-        self, checkpoints: Sequence[CheckpointId], sources: Iterable[Link], now: float
-    ) -> None:
-        """Download the first one that is missing and that a source may have."""
-        missing = [item for item in checkpoints if item.digest not in self.digests]
-        if self._is_writing:
-            return
-        download = self._download
-        if download and download.checkpoint not in missing:
-            download = self._download = None
-        if download and (source := download.source):
-            progressed_at = max(download.progressed_at, source.receiving_at)
-            is_silent = now >= progressed_at + 2 * self._links.timeout_seconds
-            if is_silent or source not in self._links.live_links:
-                self._abandon_source(download, now + 2 * self._links.timeout_seconds)
-        if missing and not (download and download.source):
-            self._start_download(missing, list(sources), now)
+        self.awaited_at: dict[bytes, float] = {}
+        self.unreadable_digests: deque[bytes] = deque()
+        self._striped_digests: set[bytes] = set()
+        self._verifying_digests: set[bytes] = set()
+        self._unscrubbed_digests: set[bytes] = set()
+        self._scrub_at: float | None = None
 
     def delete_checkpoints(self, retained_digests: Collection[bytes], now: float) -> None:
         """Delete all others, except while a neighbor downloads them."""
-        for digest in sorted(self.digests.difference(retained_digests)):
-            if now >= self.served_at.get(digest, -math.inf) + 2 * self._links.timeout_seconds:
+        digests = sorted(self.digests.difference(retained_digests))
+        times = {d: self.served_at[d] for d in digests if d in self._striped_digests}
+        pinned = sorted(times, key=times.__getitem__)[-_MAX_PINNED_COUNT:]
+        for digest in digests:
+            seconds = max(_PIN_SECONDS * (digest in pinned), 2 * self._links.timeout_seconds)
+            if now >= self.served_at.get(digest, -math.inf) + seconds:
                 self.delete_checkpoint(digest)
 
     def delete_checkpoint(self, digest: bytes) -> None:
         self.digests.discard(digest)
         self.served_at.pop(digest, None)
+        self._striped_digests.discard(digest)
         self._emit(
             Compute("files", partial(self._store.delete_checkpoint, digest), lambda *_: None)
         )
+
+    def delete_damaged_checkpoint(self, digest: bytes) -> None:
+        if digest in self.digests:
+            self.delete_checkpoint(digest)
+            message = (
+                f"checkpoint {digest.hex()} is damaged or missing, so the worker fetches it again; "
+                "if a restore waits for it and no worker has an intact copy, restore another round"
+            )
+            self._emit(Log("invalid_version", message, is_warning=True))
+
+    def scrub_checkpoints(self, now: float) -> None:
+        """Call it in each tick. It finds damage while other copies are still intact."""
+        while self.unreadable_digests:
+            self._verify_checkpoint(self.unreadable_digests.popleft(), now)
+        if self._scrub_at is None:
+            self._scrub_at = now + _MIN_SCRUB_PAUSE_SECONDS
+        elif now >= self._scrub_at and self.digests and not self._verifying_digests:
+            # New files wait for the next pass, or they would keep the old ones from their turn.
+            digests = sorted(self._unscrubbed_digests & self.digests or self.digests)
+            self._unscrubbed_digests = set(digests[1:])
+            self._verify_checkpoint(digests[0], now, is_periodic=True)
 
     def receive_request(self, link: Link, request: StripeRequest, now: float) -> None:
         def send_stripe(data: Buffer | None, _: float) -> None:
@@ -92,73 +94,54 @@ class CheckpointFiles:
     def read_stripe(
         self, request: StripeRequest, finish: Callable[[Buffer | None, float], None], now: float
     ) -> None:
+        digest, size = request.digest, min(request.size or STRIPE_BYTES, STRIPE_BYTES)
+
         def read_data() -> Buffer | None:
             try:
-                return self._store.read_checkpoint(request.digest, request.offset, STRIPE_BYTES)
+                return self._store.read_checkpoint(digest, request.offset, size)
             except LookupError:
                 return None
 
-        if request.digest in self.digests:
-            self.served_at[request.digest] = now
-            self._emit(Compute("files", read_data, finish))
-        else:
+        def finish_read(data: Buffer | None, finished_at: float) -> None:
+            if data is not None and len(data) == size and digest in self.served_at:
+                self._striped_digests.add(digest)
+            finish(data, finished_at)
+
+        if digest not in self.digests:
+            if not request.size:
+                self.awaited_at[digest] = now
             finish(None, now)
-
-    def receive_stripe(self, link: Link, stripe: Stripe, now: float) -> None:
-        download = self._download
-        if not (
-            download and download.source is link and download.checkpoint.digest == stripe.digest
-        ):
             return
-        if stripe.offset not in download.list_missing_offsets():
-            return
-        size = min(STRIPE_BYTES, download.checkpoint.size - stripe.offset)
-        if stripe.data is None or len(stripe.data) != size:
-            self._abandon_source(download, now + self._links.timeout_seconds / 8)
-            return
-        download.stripes[stripe.offset], download.progressed_at = stripe.data, now
-        if download.list_missing_offsets():
-            self._request_stripes(download, link)
-        else:
-            self._is_writing = True
-            write = partial(self._write_checkpoint, download)
-            self._emit(Compute("files", write, partial(self._finish_write, download)))
+        self.served_at[digest] = now
+        self._emit(Compute("files", read_data, finish_read))
+        if not request.offset:
+            self._verify_checkpoint(digest, now)
 
-    def _start_download(self, missing: list[CheckpointId], sources: list[Link], now: float) -> None:
-        """The source whose attempt failed longest ago goes first, so that all get their turn."""
-        digests = {checkpoint.digest for checkpoint in missing}
-        times = self._retry_times = {k: t for k, t in self._retry_times.items() if k[1] in digests}
-        for checkpoint in missing:
-            ranks = {link: times.get((link, checkpoint.digest), -math.inf) for link in sources}
-            if ranks and ranks[link := min(ranks, key=ranks.__getitem__)] <= now:
-                if not (self._download and self._download.checkpoint == checkpoint):
-                    self._download = _Download(checkpoint)
-                self._download.source, self._download.progressed_at = link, now
-                self._attempt_count += 1
-                self._request_stripes(self._download, link)
-                return
+    def _verify_checkpoint(self, digest: bytes, now: float, *, is_periodic: bool = False) -> None:
+        def finish_verification(result: bool | OSError, finished_at: float) -> None:
+            self._verifying_digests.remove(digest)
+            if is_periodic:
+                pause_seconds = _SCRUB_PAUSE_FACTOR * (finished_at - now)
+                self._scrub_at = finished_at + max(pause_seconds, _MIN_SCRUB_PAUSE_SECONDS)
+            if isinstance(result, OSError):
+                message = f"cannot verify checkpoint {digest.hex()}: {result}; check the disk"
+                self._emit(Log("invalid_version", message, is_warning=True))
+            elif not result:
+                self.delete_damaged_checkpoint(digest)
 
-    def _request_stripes(self, download: _Download, link: Link) -> None:
-        for offset in download.list_missing_offsets()[:_WINDOW_STRIPE_COUNT]:
-            request = StripeRequest(download.checkpoint.digest, offset)
-            self._links.send_message(link, ("request", offset), self._attempt_count, request)
+        if digest in self.digests and digest not in self._verifying_digests:
+            self._verifying_digests.add(digest)
+            self._emit(Compute("files", partial(self._is_intact, digest), finish_verification))
 
-    def _abandon_source(self, download: _Download, retry_at: float) -> None:
-        assert download.source is not None
-        self._retry_times[download.source, download.checkpoint.digest] = retry_at
-        download.source = None
-
-    def _write_checkpoint(self, download: _Download) -> bool:
-        parts, hasher = [download.stripes[offset] for offset in sorted(download.stripes)], blake3()
-        for part in parts:
-            hasher.update(part)
-        if is_valid := hasher.digest() == download.checkpoint.digest:
-            self._store.write_checkpoint(download.checkpoint.digest, parts)
-        return is_valid
-
-    def _finish_write(self, download: _Download, is_valid: bool, now: float) -> None:
-        self._download, self._is_writing = None, False
-        if is_valid:
-            self.digests.add(download.checkpoint.digest)
-        else:
-            self._abandon_source(download, now + 2 * self._links.timeout_seconds)
+    def _is_intact(self, digest: bytes) -> bool | OSError:
+        """A failed read may be transient, so it proves no damage."""
+        hasher, offset = blake3(), 0
+        try:
+            while data := self._store.read_checkpoint(digest, offset, STRIPE_BYTES):
+                hasher.update(data)
+                offset += len(data)
+        except LookupError:
+            return False
+        except OSError as error:
+            return error
+        return hasher.digest() == digest

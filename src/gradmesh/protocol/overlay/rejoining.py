@@ -1,11 +1,71 @@
-"""When a connected worker that the steps lack asks the leader to slow the rounds for it."""
+"""When a connected worker that the steps lack needs the rounds to be slowed for it."""
 
 import math
 
+from gradmesh.protocol.overlay.replication import MAX_BATCH_COUNT
 from gradmesh.protocol.wire.settings import NetworkConfig
 
 # A worker that is as fast as the others has caught up by itself after this many liveness timeouts.
 _DELAY_TIMEOUTS = 1.5
+# A worker gains on the job if its backlog falls by this much for each new entry.
+_MIN_GAIN = 0.25
+# Entries arrive in batches, behind which the parent's head is reported late.
+_BACKLOG_NOISE_COUNT = 2 * MAX_BATCH_COUNT
+# With fewer rounds left, the job might end before the worker has its weight back.
+_MIN_REMAINING_ROUNDS = 256
+
+
+class CatchUpMonitor:
+    """`job_index` is that of the job's newest entry, as far as this worker knows.
+
+    `is_gaining` tells whether a worker that is far behind will catch up at the job's full pace.
+    The first download of a checkpoint counts as a gain. Once the backlog falls too slowly, the job
+    waits or slows for the worker, for the rest of the catch-up.
+    """
+
+    def __init__(self) -> None:
+        self.job_index, self._observed_at = 0, -math.inf
+        self.reset_state()
+
+    def observe_parent(self, head_index: int, now: float, timeout_seconds: float) -> None:
+        """A new parent's head is outdated until it answers, and a former one may have lied."""
+        if head_index >= self.job_index or now >= self._observed_at + timeout_seconds:
+            self.job_index, self._observed_at = head_index, now
+
+    def reset_state(self) -> None:
+        """Call it while the worker is not behind."""
+        self._started_at = self._measured_from = self._max_backlog = math.inf
+        self._first_index = self._previous_index = self.job_index
+        self._was_fetching = self._has_base = self._is_far = self._has_failed = False
+        self.is_gaining = False
+
+    def update_state(
+        self,
+        own_index: int,
+        remaining_rounds: int,
+        now: float,
+        timeout_seconds: float,
+        *,
+        is_fetching_base: bool,
+    ) -> None:
+        """`own_index` is that of the newest entry that the learner has applied."""
+        if is_first := self._started_at == math.inf:
+            self._started_at, self._first_index = now, self.job_index
+        self._has_base |= self._was_fetching and not is_fetching_base
+        if is_first or (is_fetching_base and not self._has_base):
+            self._measured_from = now + timeout_seconds
+        backlog, new_count = self.job_index - own_index, self.job_index - self._previous_index
+        self._previous_index, self._was_fetching = self.job_index, is_fetching_base
+        if now >= self._measured_from:
+            self._max_backlog = min(
+                self._max_backlog - _MIN_GAIN * new_count, backlog + _BACKLOG_NOISE_COUNT
+            )
+            self._has_failed |= backlog > self._max_backlog
+        else:
+            self._is_far |= is_fetching_base or backlog > _BACKLOG_NOISE_COUNT
+        has_time = remaining_rounds > max(_MIN_REMAINING_ROUNDS, self.job_index - self._first_index)
+        is_long = self._is_far and now >= self._started_at + timeout_seconds
+        self.is_gaining = is_long and has_time and not self._has_failed
 
 
 class RejoinRequest:

@@ -181,7 +181,7 @@ class Replicator:
 
     def _offer_checkpoint(self, link: Link) -> None:
         log, base = self._log, self._get_base()
-        offer = CheckpointOffer(base) if base and not base.entry.term else None
+        offer = CheckpointOffer(base, None, link.head) if base and not base.entry.term else None
         for index in range(log.public_head.index, log.base.index, -1):
             item = log.get_item(index)
             checkpoint = item.header.checkpoint
@@ -190,7 +190,7 @@ class Replicator:
                 and checkpoint.digest in self._digests
                 and log.has_entry(checkpoint.entry)
             ):
-                offer = CheckpointOffer(checkpoint, item.signed)
+                offer = CheckpointOffer(checkpoint, item.signed, link.head)
                 break
         if offer:
             link.offer_message("checkpoint", (link.head, offer.checkpoint), offer)

@@ -91,7 +91,7 @@ class Completion:
             return
         if model is None:
             self._read_checkpoint = None
-            self._files.delete_checkpoint(checkpoint.digest)
+            self._files.delete_damaged_checkpoint(checkpoint.digest)
         else:
             self.final_model, self._finished_at = model, now
             self.finished_mask |= 1 << self._job_log.owner.index

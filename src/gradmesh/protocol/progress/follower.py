@@ -2,17 +2,19 @@
 
 from collections.abc import Callable, Iterable
 from functools import partial
+from operator import itemgetter
 
 from gradmesh.protocol.consensus.certificates import Verifier
 from gradmesh.protocol.consensus.log import LogConflictError
 from gradmesh.protocol.consensus.roster import format_term
 from gradmesh.protocol.overlay.checkpoints import CheckpointFiles
+from gradmesh.protocol.overlay.downloads import CheckpointDownloader
 from gradmesh.protocol.overlay.links import Link
 from gradmesh.protocol.progress.job_log import JobLog
 from gradmesh.protocol.progress.job_state import JobState, decode_job_state
 from gradmesh.protocol.wire.actions import ActionSink, Compute, Log
 from gradmesh.protocol.wire.checkpoints import Checkpoint, read_checkpoint
-from gradmesh.protocol.wire.entries import CheckpointId, EntryId
+from gradmesh.protocol.wire.entries import CheckpointId, EntryId, Header
 from gradmesh.protocol.wire.messages import CheckpointOffer, Entries, PrematureMessageError
 from gradmesh.protocol.wire.records import Store
 from gradmesh.protocol.wire.vectors import compute_stripe_digests
@@ -32,6 +34,7 @@ class Follower:
         verifier: Verifier,
         store: Store,
         files: CheckpointFiles,
+        downloader: CheckpointDownloader,
         verify_start: StartVerifier | None,
         emit: ActionSink,
         handle_head: Callable[[float], None],
@@ -41,16 +44,23 @@ class Follower:
         self._verifier = verifier
         self._store = store
         self._files = files
+        self._downloader = downloader
         self._verify_start = verify_start
         self._emit = emit
         self._handle_head = handle_head
-        self._offers: dict[int, CheckpointOffer] = {}
+        self._offers: dict[tuple[int, CheckpointId], CheckpointOffer] = {}
         self._conflict_term: int | None = None
         self._is_installing = False
 
     @property
     def is_fetching_base(self) -> bool:
         return bool(self._offers)
+
+    @property
+    def offered_header(self) -> Header | None:
+        """The newest one that has come with the offer of a base."""
+        proofs = [offer.proof for offer in self._offers.values() if offer.proof]
+        return max(proofs, key=lambda proof: proof.id).header if proofs else None
 
     @property
     def needs_disk(self) -> bool:
@@ -75,12 +85,14 @@ class Follower:
             if log.has_entry(entry.header.parent) and not log.has_entry(entry.id):
                 if compute_stripe_digests(entry.vector) != entry.header.stripe_digests:
                     raise ValueError(f"the vector of entry {entry.id.index} is not the signed one")
+                # A neighbor repeats its offer for each head that its log does not reach.
+                self._offers.clear()
                 self._job_log.append_entry(entry)
                 self._handle_head(now)
 
     def receive_offer(self, peer: int, offer: CheckpointOffer, now: float) -> None:
         entry = offer.checkpoint.entry
-        if not self._supersedes_log(offer):
+        if offer.head not in (None, self._log.public_head) or not self._supersedes_log(offer):
             return
         if offer.proof and offer.proof.header.checkpoint == offer.checkpoint:
             self._verifier.verify_header(offer.proof)
@@ -93,32 +105,69 @@ class Follower:
             newer, round_number = (proof.id, proof.header.plan.round) if proof else (entry, 0)
             if not self._resolve_conflict(newer, round_number, now):
                 return
-        self._offers[peer] = offer
+        # On a narrow link, each download would otherwise be outdated before its end.
+        self._offers = {
+            (other, checkpoint): item
+            for (other, checkpoint), item in self._offers.items()
+            if other != peer or checkpoint == self._downloader.checkpoint
+        }
+        self._offers[peer, offer.checkpoint] = offer
 
     def list_needed_checkpoints(self) -> list[CheckpointId]:
-        """Return those to fetch and to retain, the most urgent first."""
+        """Return those to retain, the most useful first."""
         job_log, committer = self._job_log, self._job_log.committer
-        needed = sorted((offer.checkpoint for offer in self._offers.values()), reverse=True)
-        for state in (job_log.state, job_log.committed_state):
-            needed += reversed(state.plan.list_certified_checkpoints())
-        return [*needed, *filter(None, [committer.hard_state.base, committer.durable_state.base])]
+        needed = self._list_offered_checkpoints()
+        certified = job_log.state.plan.list_certified_checkpoints()
+        best_indexes = job_log.state.ledger.model.best_indexes
+        needed += (item for item in certified if item.entry.index in best_indexes)
+        needed += reversed(certified)
+        needed += reversed(job_log.committed_state.plan.list_certified_checkpoints())
+        next_base = job_log.find_next_base(self._files.digests.__contains__)
+        bases = committer.hard_state.base, committer.durable_state.base, next_base
+        return [*needed, *filter(None, bases)]
 
     def poll(
-        self, sources: Iterable[Link], is_imminent: Callable[[EntryId], bool], now: float
+        self,
+        sources: Iterable[Link],
+        required: Iterable[CheckpointId],
+        is_imminent: Callable[[EntryId], bool],
+        now: float,
+        *,
+        is_idle: bool,
     ) -> None:
-        """`is_imminent` selects the checkpoints that this worker is about to save itself."""
+        """Fetch and install checkpoints.
+
+        Args:
+            required: Those without which the learner cannot follow the log.
+            is_imminent: Selects the checkpoints that this worker is about to save itself.
+            is_idle: Whether it has caught up, and writes no checkpoint.
+        """
         files = self._files
         self._offers = {
-            p: offer for p, offer in self._offers.items() if self._supersedes_log(offer)
+            k: offer for k, offer in self._offers.items() if self._supersedes_log(offer)
         }
-        needed = [item for item in self.list_needed_checkpoints() if not is_imminent(item.entry)]
-        files.fetch_checkpoints(needed, sources, now)
-        for peer, offer in self._offers.items():
-            if offer.checkpoint.digest in files.digests and not self._is_installing:
-                self._is_installing = True
-                read, install = partial(self._read_state, offer), self._install_checkpoint
-                self._emit(Compute("files", read, partial(install, peer, offer)))
+        urgent, retained = (
+            [
+                item
+                for item in items
+                if item.digest not in files.digests and not is_imminent(item.entry)
+            ]
+            for items in (
+                self._list_offered_checkpoints() or required,
+                self.list_needed_checkpoints(),
+            )
+        )
+        stored = [key for key in self._offers if key[1].digest in files.digests]
+        if stored and not self._is_installing:
+            self._is_installing, offer = True, self._offers[key := max(stored, key=itemgetter(1))]
+            read, install = partial(self._read_state, offer), self._install_checkpoint
+            self._emit(Compute("files", read, partial(install, key[0], offer)))
+        if not self._is_installing:
+            self._downloader.fetch_checkpoints(urgent, retained, sources, now, is_idle=is_idle)
         self._job_log.compact_log(files.digests.__contains__)
+
+    def _list_offered_checkpoints(self) -> list[CheckpointId]:
+        return sorted((checkpoint for _, checkpoint in self._offers), reverse=True)
 
     def _supersedes_log(self, offer: CheckpointOffer) -> bool:
         """A head with a later term than the checkpoint may be on a branch that lacks it."""
@@ -143,12 +192,14 @@ class Follower:
         self, peer: int, offer: CheckpointOffer, state: JobState | Exception, now: float
     ) -> None:
         self._is_installing, checkpoint = False, offer.checkpoint
-        if isinstance(state, Exception):
+        if isinstance(state, ValueError):
             self._files.delete_checkpoint(checkpoint.digest)
-            if isinstance(state, ValueError):
-                self._offers.pop(peer, None)
-                self._emit(Log("invalid_message", f"worker {peer}: {state}", is_warning=True))
+            self._offers.pop((peer, checkpoint), None)
+            self._emit(Log("invalid_message", f"worker {peer}: {state}", is_warning=True))
+        elif isinstance(state, Exception):
+            self._files.delete_damaged_checkpoint(checkpoint.digest)
         elif self._supersedes_log(offer):
+            self._offers.clear()
             self._job_log.replace_log(checkpoint, state)
             self._handle_head(now)
 

@@ -20,6 +20,9 @@ from gradmesh.protocol.wire.pushes import RoundInput
 from gradmesh.protocol.wire.records import Store
 from gradmesh.protocol.wire.settings import ProtocolSettings
 
+# A restart computes the ledger of each entry, so a long log of small ones would slow it.
+_MAX_SPARE_ENTRY_COUNT = 4096
+
 
 class JobLog:
     """Everything that changes the log goes through here.
@@ -56,6 +59,8 @@ class JobLog:
             self.committer.void_entries()
         self.durable_round = self._pending_round = stored.published_round
         self.loss_count = 0
+        self._base_candidates: dict[int, CheckpointId] = {}
+        self._max_base_index = 0
 
     @property
     def state(self) -> JobState:
@@ -95,19 +100,43 @@ class JobLog:
         state = state or create_job_state(self._settings, self._membership)
         self.log.clear_entries(state.entry)
         self.log.first_version = state.ledger.membership_version
-        self.states = {state.entry.index: state}
+        self.states, self._base_candidates = {state.entry.index: state}, {}
         self.loss_count += 1
         self.committer.void_entries()
         self.committer.update_state(base=base, min_round=self._pending_round)
         self._record_round()
 
     def compact_log(self, is_stored: Callable[[bytes], bool]) -> None:
-        """Keep one checkpoint's worth of entries more than a restart needs, for late neighbors."""
-        for checkpoint in reversed(self.committed_state.plan.list_certified_checkpoints()[:-1]):
-            if checkpoint.entry.index > self.log.base.index and is_stored(checkpoint.digest):
-                self.log.move_base(checkpoint.entry)
-                self.states = {i: s for i, s in self.states.items() if i >= checkpoint.entry.index}
+        """A slow disk may complete a checkpoint only after the plan has dropped it."""
+        log, candidates = self.log, self._base_candidates
+        for checkpoint in self.committed_state.plan.list_certified_checkpoints():
+            if (index := checkpoint.entry.index) > log.base.index and index not in candidates:
+                candidates[index] = checkpoint
+                self._max_base_index = self._find_max_base_index(candidates[max(candidates)])
+        for index, checkpoint in sorted(candidates.items(), reverse=True):
+            if index <= self._max_base_index and is_stored(checkpoint.digest):
+                log.move_base(checkpoint.entry)
+                self.states = {i: state for i, state in self.states.items() if i >= index}
+                self._base_candidates = {i: item for i, item in candidates.items() if i > index}
                 self.committer.update_state(base=checkpoint)
+                return
+
+    def find_next_base(self, is_stored: Callable[[bytes], bool]) -> CheckpointId | None:
+        candidates = (item for _, item in sorted(self._base_candidates.items()))
+        return next((item for item in candidates if is_stored(item.digest)), None)
+
+    def _find_max_base_index(self, newest: CheckpointId) -> int:
+        """Keep entries of a checkpoint's size before the newest one.
+
+        While a neighbor whose link carries the rounds downloads a checkpoint, the log grows by less
+        than that. So it still reaches back to that checkpoint when the download ends.
+        """
+        index, byte_count = newest.entry.index, 0
+        min_index = max(self.log.base.index, index - _MAX_SPARE_ENTRY_COUNT)
+        while index > min_index and byte_count < newest.size:
+            byte_count += self.log.get_item(index).byte_count
+            index -= 1
+        return index
 
     def _write_entry(self, entry: Entry, round_input: RoundInput | None) -> None:
         parent = entry.header.parent

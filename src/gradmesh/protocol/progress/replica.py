@@ -14,13 +14,13 @@ import numpy as np
 from gradmesh.arrays import FloatVector
 from gradmesh.protocol.consensus.log import read_entry
 from gradmesh.protocol.overlay.checkpoints import CheckpointFiles
-from gradmesh.protocol.overlay.replication import check_discarded, try_read_entries
+from gradmesh.protocol.overlay.replication import MAX_BATCH_COUNT, check_discarded, try_read_entries
 from gradmesh.protocol.progress.job_log import JobLog
 from gradmesh.protocol.progress.job_state import JobState, StoredEntry, encode_job_state
 from gradmesh.protocol.progress.ledger import RestoreUpdate, StepUpdate
 from gradmesh.protocol.progress.stored_state import StoredState
 from gradmesh.protocol.reduce.blocks import decode_mean, decode_rows
-from gradmesh.protocol.wire.actions import ActionSink, Compute, Log
+from gradmesh.protocol.wire.actions import ActionSink, Compute
 from gradmesh.protocol.wire.checkpoints import Checkpoint, read_checkpoint, write_checkpoint
 from gradmesh.protocol.wire.entries import CheckpointId, Entry, EntryId
 from gradmesh.protocol.wire.learning import Learner, LearnerState, ReferenceModel, Step
@@ -66,6 +66,7 @@ class Replica:
     Attributes:
         entry: The entry after which the learner has its state. None if that is unknown.
         started_at: The start of the learner's call in progress, or infinity.
+        is_writing: Whether a checkpoint is being written.
     """
 
     def __init__(
@@ -84,13 +85,23 @@ class Replica:
         self._emit = emit
         # The learner has saved or loaded these. The value is None while the file is written.
         self._own: dict[EntryId, _OwnCheckpoint | None] = {}
+        self._unwritten: dict[EntryId, tuple[JobState, LearnerState]] = {}
+        self.is_writing = False
         self._idle_key: tuple[object, ...] = ()
         self.entry: EntryId | None = EntryId()
         self.started_at = math.inf
 
     @property
+    def index(self) -> int:
+        return self.entry.index if self.entry else 0
+
+    @property
     def is_current(self) -> bool:
         return self.entry == self._log.public_head and self.started_at == math.inf
+
+    @property
+    def has_unwritten_checkpoint(self) -> bool:
+        return bool(self._unwritten)
 
     @property
     def needs_restored_checkpoint(self) -> bool:
@@ -112,12 +123,45 @@ class Replica:
             return False
         return 0 <= entry.index - self.entry.index <= MAX_REPLAYED_COUNT
 
-    def list_own_digests(self) -> list[bytes] | None:
-        """Return those of its checkpoints that the plan lists, or None while one is written."""
+    def list_required_checkpoints(self) -> list[CheckpointId]:
+        """Return those of which it needs one now, the most useful first."""
+        log, entry, plan = self._log, self.entry, self._job_log.state.plan
+        newest = [c for c in plan.list_certified_checkpoints()[-1:] if log.has_entry(c.entry)]
+        if entry is None or not log.has_entry(entry):
+            has_start = self.started_at < math.inf or self._select_checkpoint()
+            return [] if has_start else [*newest, *filter(None, [self._job_log.get_base()])]
+        if self.needs_restored_checkpoint:
+            restored = [update.checkpoint for _, update in self._list_restores(entry.index + 1)]
+            return [*(c for c in newest if c.entry.index > entry.index), *reversed(restored)]
+        for checkpoint in newest:
+            own = self._own.get(checkpoint.entry)
+            is_far = checkpoint.entry.index > entry.index + MAX_REPLAYED_COUNT + MAX_BATCH_COUNT
+            if is_far or (own and own.id != checkpoint):
+                return newest
+        return [] if plan.needs_gradients else plan.list_certified_checkpoints()[-1:]
+
+    def list_own_digests(self) -> list[bytes]:
+        """Return those of its checkpoints that the plan lists."""
         indexes = {checkpoint.index for checkpoint in self._job_log.state.plan.checkpoints}
         self._own = {entry: own for entry, own in self._own.items() if entry.index in indexes}
-        digests = [own.id.digest for own in self._own.values() if own]
-        return digests if len(digests) == len(self._own) else None
+        return [own.id.digest for own in self._own.values() if own]
+
+    def write_checkpoint(self) -> None:
+        """Write the oldest unwritten one. Call it only while `is_writing` is False."""
+        state, learner_state = self._unwritten.pop(next(iter(self._unwritten)))
+
+        def write_state() -> CheckpointId:
+            checkpoint = Checkpoint(state.entry, encode_job_state(state), learner_state)
+            return write_checkpoint(self._store, checkpoint)
+
+        def finish_write(checkpoint: CheckpointId, _: float) -> None:
+            self._files.digests.add(checkpoint.digest)
+            self.is_writing = False
+            if state.entry in self._own and self._own[state.entry] is None:
+                self._own[state.entry] = _OwnCheckpoint(checkpoint, learner_state.is_exact)
+
+        self.is_writing = True
+        self._emit(Compute("files", write_state, finish_write))
 
     def list_reports(self) -> tuple[CheckpointId, ...]:
         """Return the value of `Vote.checkpoints`."""
@@ -159,7 +203,8 @@ class Replica:
                 return
             elif self._needs_checkpoint(self.entry):
                 state = self._job_log.states[self.entry.index]
-                self._call_learner(self._learner.save_state, partial(self._write_file, state), now)
+                self._skip_unwritten_checkpoints()
+                self._call_learner(self._learner.save_state, partial(self._queue_write, state), now)
             elif self.entry == log.public_head or not self._apply_entry(self.entry.index + 1, now):
                 return
 
@@ -182,6 +227,8 @@ class Replica:
             if checkpoint.digest in self._files.digests and log.has_entry(checkpoint.entry):
                 own = self._own.get(checkpoint.entry)
                 is_far = entry and checkpoint.entry.index > entry.index + MAX_REPLAYED_COUNT
+                is_newer = entry and checkpoint.entry.index > entry.index
+                is_far = is_far or (is_newer and self.needs_restored_checkpoint)
                 # A restarted program may have created its optimizer with other values.
                 is_far = is_far or (entry == EntryId() and not self._own)
                 return checkpoint if is_lost or is_far or (own and own.id != checkpoint) else None
@@ -202,18 +249,16 @@ class Replica:
             )
         else:
             # A later restore makes this one unnecessary, and is the remedy if all copies are lost.
-            for later in map(
-                self._job_log.get_entry, range(index, self._log.public_head.index + 1)
-            ):
-                update = later.update
-                if (
-                    isinstance(update, RestoreUpdate)
-                    and update.checkpoint.digest in self._files.digests
-                ):
-                    self._load_checkpoint(update.checkpoint, later.id, now)
+            for entry, update in self._list_restores(index):
+                if update.checkpoint.digest in self._files.digests:
+                    self._load_checkpoint(update.checkpoint, entry, now)
                     return True
             return False
         return True
+
+    def _list_restores(self, first_index: int) -> list[tuple[EntryId, RestoreUpdate]]:
+        items = map(self._job_log.get_entry, range(first_index, self._log.public_head.index + 1))
+        return [(item.id, item.update) for item in items if isinstance(item.update, RestoreUpdate)]
 
     def _apply_step(self, item: StoredEntry) -> bool:
         entries = try_read_entries(self._store, [item])
@@ -238,12 +283,7 @@ class Replica:
 
         def finish_load(is_loaded: bool) -> None:
             if not is_loaded:
-                self._files.delete_checkpoint(checkpoint.digest)
-                message = (
-                    f"checkpoint {checkpoint.digest.hex()} is damaged, so the worker fetches it "
-                    "again; if no worker has an intact copy, restore another round"
-                )
-                self._emit(Log("invalid_version", message, is_warning=True))
+                self._files.delete_damaged_checkpoint(checkpoint.digest)
                 return
             self.entry = entry
             self._own = {key: own for key, own in self._own.items() if key.index < entry.index}
@@ -252,21 +292,23 @@ class Replica:
 
         self._call_learner(load_state, finish_load, now)
 
-    def _write_file(self, state: JobState, learner_state: LearnerState) -> None:
-        def write_state() -> CheckpointId:
-            checkpoint = Checkpoint(state.entry, encode_job_state(state), learner_state)
-            return write_checkpoint(self._store, checkpoint)
+    def _queue_write(self, state: JobState, learner_state: LearnerState) -> None:
+        self._own[state.entry], self._unwritten[state.entry] = None, (state, learner_state)
 
-        def finish_write(checkpoint: CheckpointId, _: float) -> None:
-            self._files.digests.add(checkpoint.digest)
-            if state.entry in self._own and self._own[state.entry] is None:
-                self._own[state.entry] = _OwnCheckpoint(checkpoint, learner_state.is_exact)
+    def _skip_unwritten_checkpoints(self) -> None:
+        """Each holds a copy of the state, so keep only those that the log needs a digest for."""
+        plan = self._job_log.state.plan
+        indexes = {item.index for item in plan.checkpoints if not item.certified}
+        for entry in [entry for entry in self._unwritten if entry.index not in indexes]:
+            del self._unwritten[entry]
+            self._own.pop(entry, None)
 
-        self._own[state.entry] = None
-        self._emit(Compute("files", write_state, finish_write))
-
-    def _read_parameters(self, checkpoint: CheckpointId) -> FloatVector:
-        return read_checkpoint(self._store, checkpoint).learner_state.parameters
+    def _read_parameters(self, checkpoint: CheckpointId) -> FloatVector | None:
+        try:
+            return read_checkpoint(self._store, checkpoint).learner_state.parameters
+        except LookupError:
+            self._files.unreadable_digests.append(checkpoint.digest)
+            return None
 
     def _call_learner(
         self, run: Callable[[], Any], handle_result: Callable[[Any], None], now: float

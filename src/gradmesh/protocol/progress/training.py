@@ -82,7 +82,13 @@ class Training:
         self._downloads.record_tick(self._head_at, seconds_per_entry)
 
     def poll(
-        self, context: RoundContext, router: Router, now: float, *, is_fetching_base: bool
+        self,
+        context: RoundContext,
+        router: Router,
+        now: float,
+        *,
+        is_fetching_base: bool,
+        is_catching_up: bool,
     ) -> None:
         replica, contributor, job_log = self._replica, self._contributor, self._job_log
         if self._head != context.head:
@@ -108,8 +114,10 @@ class Training:
             transfer_seconds = max(self._uploads.seconds, self._downloads.seconds)
             self.is_lagging |= transfer_seconds > stall_seconds(None)
         if context.roster.attacker_count:
-            backlog = context.head.index - (replica.entry.index if replica.entry else 0)
+            backlog = context.head.index - replica.index
             self.is_lagging |= is_fetching_base or backlog > MAX_REPLAYED_COUNT
+        else:
+            self.is_lagging |= is_catching_up
 
     def _start_gradient(self, context: RoundContext, now: float) -> None:
         if (header := self._job_log.state.header) and header.round_sum:

@@ -17,10 +17,13 @@ from gradmesh.protocol.wire.settings import Overrides
 
 @dataclass(frozen=True, slots=True)
 class ReferenceModel:
-    """The parameters of an earlier checkpoint. Equal digests mean equal parameters."""
+    """The parameters of an earlier checkpoint. Equal digests mean equal parameters.
+
+    `read_parameters` returns None if the file is damaged or has been deleted.
+    """
 
     digest: bytes
-    read_parameters: Callable[[], FloatVector]
+    read_parameters: Callable[[], FloatVector | None]
 
 
 @dataclass(frozen=True, slots=True)

@@ -135,15 +135,20 @@ class CheckpointOffer(_Message, frozen=True, tag=6):
     """The sender's log no longer reaches back to the receiver's.
 
     `proof` is a header that names `checkpoint`. The checkpoint that starts a log has none.
+    `head` is the receiver's, for which it is offered.
     """
 
     checkpoint: CheckpointId
     proof: SignedHeader | None = None
+    head: EntryId | None = None
 
 
 class StripeRequest(_Message, frozen=True, tag=7):
+    """A `size` marks a download in the background. 0 asks for a whole stripe."""
+
     digest: Digest
     offset: Count
+    size: Count = 0
 
 
 class Stripe(_Message, frozen=True, tag=8):

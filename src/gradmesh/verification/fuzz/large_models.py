@@ -21,6 +21,7 @@ _SMALL_LIMITS = {
     "consensus.committer.MIN_CHUNK_BYTES": 64,
     "consensus.log._CACHE_BYTES": 0,
     "overlay.checkpoints.STRIPE_BYTES": 2048,
+    "overlay.downloads.STRIPE_BYTES": 2048,
     "overlay.links.MIN_CHUNK_BYTES": 64,
     "overlay.replication.MIN_CHUNK_BYTES": 64,
     "progress.follower._MAX_UNWRITTEN_BYTES": 2048,

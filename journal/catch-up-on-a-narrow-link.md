@@ -1,0 +1,23 @@
+# A returned worker never caught up on a link that carried its rounds
+
+An independent test of large models killed one of 20 workers, whose link of 10 Mbit/s the rounds used to 60%. After 130 s and 156 MB it was still behind,
+with a weight of 0, and it slowed the others fivefold. There were five causes.
+
+| Cause | Fix |
+|---|---|
+| After its base, it downloaded every retained checkpoint, on the link that the entries needed | Only what the learner needs is urgent. The rest arrives after the catch-up, in small stripes with pauses |
+| The log lasted two intervals of 64 rounds, however large a checkpoint was | It also keeps a checkpoint's size in entries. During a download on a link that carries the rounds, the log grows by less than that |
+| A newer offer discarded the download in progress | That download continues |
+| An offer that was queued behind the stripes started a second download | An offer names the head for which it is meant |
+| Any absent worker asked for slow rounds, and a small job waited for the whole download | Neither happens while the worker gains on the job |
+
+Not fetching the older checkpoints at all would have been simpler, but a job of weeks replaces its machines, and would lose the copies that `restore` needs.
+
+**Wrong guesses.** I first measured the gain in intervals of 32 entries. Batches of 16, and a parent's head that is reported late behind them, made a worker
+at 1.9 times the job's speed fail that test, in two simulated variants. A limit on the backlog that falls with each new entry, with two batches of slack, has no such noise.
+A new parent's head is also outdated for seconds, which made the worker believe that it had caught up.
+
+**Cost.** The log is longer by up to twice a checkpoint's size, and a worker keeps one more checkpoint, as its next base. A worker that has just returned
+lacks early stopping's best version for longer, and does not compare with it meanwhile.
+
+The tests are in `tests/protocol/test_catch_up.py`.
