@@ -124,7 +124,12 @@ class Replica:
         return 0 <= entry.index - self.entry.index <= MAX_REPLAYED_COUNT
 
     def list_required_checkpoints(self) -> list[CheckpointId]:
-        """Return those of which it needs one now, the most useful first."""
+        """Return those that it needs now, the most useful first."""
+        plan = self._job_log.state.plan
+        result = [] if plan.needs_gradients else plan.list_certified_checkpoints()[-1:]
+        return result + self._list_start_checkpoints()
+
+    def _list_start_checkpoints(self) -> list[CheckpointId]:
         log, entry, plan = self._log, self.entry, self._job_log.state.plan
         newest = [c for c in plan.list_certified_checkpoints()[-1:] if log.has_entry(c.entry)]
         if entry is None or not log.has_entry(entry):
@@ -138,7 +143,7 @@ class Replica:
             is_far = checkpoint.entry.index > entry.index + MAX_REPLAYED_COUNT + MAX_BATCH_COUNT
             if is_far or (own and own.id != checkpoint):
                 return newest
-        return [] if plan.needs_gradients else plan.list_certified_checkpoints()[-1:]
+        return []
 
     def list_own_digests(self) -> list[bytes]:
         """Return those of its checkpoints that the plan lists."""
