@@ -80,3 +80,17 @@ def test_check_names_the_shards_whose_limits_have_reached_the_ceiling(job_path, 
     assert f"workers that the defense may clip: {TINY};" in capsys.readouterr().out
     job_path.write_text(f"{job_path.read_text()}[influence]\nallowances = {{{TINY} = 3}}\n")
     assert gradmesh.check_job(job_path)[1].capped_workers == ()
+
+
+def test_shards_whose_private_keys_have_one_bucket_get_a_wider_limit(tmp_path):
+    """Their gradients oppose each other there, unless the keys have equal label rates."""
+    generator = np.random.default_rng(0)
+    for index in range(20):
+        keys = generator.integers(4, size=4000)
+        keys += 4 * index * ((index != 1) | (keys < 2))
+        labels = generator.random(len(keys)) < 0.3
+        table = pa.table({"key": np.char.add("k", keys.astype(str)), "label": labels})
+        pq.write_table(table, tmp_path / f"{index:02}.parquet")
+    (tmp_path / "job.toml").write_text('data.shards = "*.parquet"')
+    scales = [member.gradient_scale for member in check_job(tmp_path / "job.toml").manifest.members]
+    assert min(scales[:2]) > 1.1 * max(scales[2:])

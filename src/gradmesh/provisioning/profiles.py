@@ -5,7 +5,8 @@ operator sees them, and the manifest fixes them before training starts. They are
 """
 
 import math
-from collections.abc import Mapping, Sequence
+from collections import defaultdict
+from collections.abc import Iterator, Mapping, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -30,6 +31,9 @@ _NOISY_POSITIVE_COUNT = 100
 _RIDGE_PENALTY = 0.3
 # The bucket for unseen keys counts as having the rows of one among 20 workers.
 _UNSEEN_KEY_FREQUENCY = 0.05
+# A bucket that two shards share equally counts three times. One with many shards has their mean
+# rate. journal/private-keys-of-many-workers.md
+_CONFLICT_FACTOR, _MIN_CONFLICT_SHARE = 8, 0.2
 # The tensors of the built-in models whose first rows belong to the numeric inputs.
 _INPUT_TENSOR_NAMES = ("numeric.weight", "layers.0.weight")
 # An input with less variance, such as a rare flag, hardly affects its shard's loss.
@@ -37,11 +41,16 @@ _MIN_PRIVATE_VARIANCE = 0.1
 
 
 class _Features(NamedTuple):
-    """A shard's mean and mean square of each column of `Batch.numeric`, and its frequent keys."""
+    """A shard's mean and mean square of each column of `Batch.numeric`, and its frequent keys.
+
+    Attributes:
+        shares: Its part of all shards' weight in each of those buckets, if that is known.
+    """
 
     means: NDArray[np.float64]
     moments: NDArray[np.float64]
     frequencies: dict[int, float]
+    shares: Mapping[int, float] = {}
 
 
 def add_profiles(
@@ -56,7 +65,9 @@ def add_profiles(
         manifest, input_moments=rounded, has_private_inputs=_has_private_inputs(features, weights)
     )
     members = list(manifest.members)
+    shares = _compute_bucket_shares(features, weights)
     for index, shard_features, weight in zip(indexes, features, weights.tolist(), strict=True):
+        shard_features = shard_features._replace(shares=next(shares))
         members[index] = _describe_member(
             manifest, members[index], shards[index], shard_features, weight
         )
@@ -103,6 +114,17 @@ def _describe_tensor(manifest: Manifest, tensor: TensorSpec) -> TensorProfile:
     return replace(profile, row_frequencies=rows)
 
 
+def _compute_bucket_shares(
+    shards: list[_Features], weights: NDArray[np.float64]
+) -> Iterator[dict[int, float]]:
+    totals: defaultdict[int, float] = defaultdict(float)
+    for shard, weight in zip(shards, weights.tolist(), strict=True):
+        for bucket, frequency in shard.frequencies.items():
+            totals[bucket] += weight * frequency
+    for shard, weight in zip(shards, weights.tolist(), strict=True):
+        yield {bucket: weight * f / totals[bucket] for bucket, f in shard.frequencies.items()}
+
+
 def _list_key_frequencies(manifest: Manifest) -> dict[int, float]:
     """All rows of one worker can get keys that no shard had at provisioning."""
     encoding, frequencies = manifest.encoding, dict(manifest.bucket_frequencies)
@@ -138,11 +160,18 @@ def _describe_member(
     def compute_key_energy(frequencies: Mapping[int, float]) -> float:
         return 1 + sum(f * f / (overall.get(key, 0) + offset) for key, f in frequencies.items())
 
+    # Few shards in one bucket, as after a hash collision, pull it toward their different rates.
+    contested = {
+        key: features.frequencies[key] * math.sqrt(_CONFLICT_FACTOR * share * (1 - share))
+        for key, share in features.shares.items()
+        if _MIN_CONFLICT_SHARE <= share < 1
+    }
+    key_energy = compute_key_energy(features.frequencies) + compute_key_energy(contested) - 1
     job_rate = manifest.encoding.positive_rate
     means, moments = np.reshape(manifest.input_moments, (-1, 2)).T
     ratios = [
         1,
-        compute_key_energy(features.frequencies) / compute_key_energy(overall),
+        key_energy / compute_key_energy(overall),
         (1 + features.means @ features.means) / (1 + means @ means),
         (1 + features.moments.sum()) / (1 + moments.sum()),
     ]
