@@ -16,12 +16,17 @@ HOLDOUT_ROW_COUNT = 200_000
 
 @dataclass(frozen=True)
 class ShardSpec:
-    """One in `negative_weight` negatives is kept. `weight_sigma` is that of log-normal weights."""
+    """One in `negative_weight` negatives is kept. `weight_sigma` is that of log-normal weights.
+
+    Attributes:
+        shift: The mean of a feature that says nothing about the label.
+    """
 
     positive_rate: float = 0.01
     row_count: int = 50_000
     negative_weight: int = 1
     weight_sigma: float = 0.0
+    shift: float = 0.0
 
 
 @dataclass(frozen=True)
@@ -42,6 +47,7 @@ class TaskSpec:
 
 UNUSUAL_TASKS = {
     "extreme": TaskSpec(ShardSpec(0.002), ShardSpec(0.1)),
+    "shifted": TaskSpec(last=ShardSpec(0.1, shift=5)),
     "small": TaskSpec(last=ShardSpec(row_count=200)),
     "sampled": TaskSpec(ShardSpec(0.01, 100_000, 50), ShardSpec(0.1, 100_000, 50)),
     "one_sampled": TaskSpec(last=ShardSpec(negative_weight=50)),
@@ -53,9 +59,10 @@ UNUSUAL_TASKS = {
 }
 
 
-def sample_table(row_count, positive_rate, cards, generator):
+def sample_table(row_count, positive_rate, shift, cards, generator):
     """Also return each row's probability."""
     values = generator.normal(size=(row_count + 10_000, len(COEFFICIENTS)))
+    values[:, -1] += shift
     keys = generator.integers(len(KEY_EFFECTS), size=len(values))
     odds = np.exp(values @ COEFFICIENTS + KEY_EFFECTS[keys])
     for _ in range(30):
@@ -71,7 +78,9 @@ def sample_table(row_count, positive_rate, cards, generator):
 
 
 def write_shard(path, spec, cards, generator, rate_factor=1.0):
-    table, _ = sample_table(spec.row_count, rate_factor * spec.positive_rate, cards, generator)
+    table, _ = sample_table(
+        spec.row_count, rate_factor * spec.positive_rate, spec.shift, cards, generator
+    )
     labels = table["label"].to_numpy()
     weights = generator.lognormal(0, spec.weight_sigma, len(table))
     table = table.append_column("weight", [weights * np.where(labels, 1, spec.negative_weight)])
@@ -93,7 +102,9 @@ def write_unusual_task(directory, name, worker_count, seed):
         if task.rate_factor != 1:
             write_shard(directory / "later" / file_name, spec, cards, generator, task.rate_factor)
         rate = task.rate_factor * spec.positive_rate
-        holdouts.append(sample_table(HOLDOUT_ROW_COUNT // worker_count, rate, cards, generator))
+        holdouts.append(
+            sample_table(HOLDOUT_ROW_COUNT // worker_count, rate, spec.shift, cards, generator)
+        )
     tables, probabilities = zip(*holdouts, strict=True)
     pq.write_table(pa.concat_tables(tables), directory / "holdout.parquet")
     np.save(directory / "probabilities.npy", np.concatenate(probabilities))
