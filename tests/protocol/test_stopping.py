@@ -24,9 +24,11 @@ from tests.protocol.cluster import (
 ROUNDS = 400
 
 
-def create_job(compute_loss, faults=(), topology="flat", rounds=ROUNDS, **options):
+def create_job(
+    compute_loss, faults=(), topology="flat", rounds=ROUNDS, positive_rate=0.0, **options
+):
     """Return the simulator, and the model of each validated position at its first validation."""
-    settings = replace(create_settings(rounds), validation_rounds=10)
+    settings = replace(create_settings(rounds), validation_rounds=10, positive_rate=positive_rate)
     scenario = create_simulator(topology, faults=faults, settings=settings, **options).scenario
     models = {}
 

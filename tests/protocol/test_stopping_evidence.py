@@ -106,3 +106,34 @@ def test_small_linear_model_with_many_keys_returns_a_version_before_it_overfits(
     settings = check_job(tmp_path / "job.toml").manifest.create_protocol_settings()
     assert settings.validation_tolerance < 0.01
     assert simulate_job(tmp_path / "job.toml", None).best_round < 200
+
+
+def run_job_with_hotspot(compute_hotspot_loss, compute_common_loss):
+    """Worker 0 has 10% positives, and the other 19 have none."""
+    sites, members = create_topology([20])
+    members = [replace(m, label_deviation=0.1 * (m.index == 0) - 0.005) for m in members]
+    simulator, models = test_stopping.create_job(
+        lambda index, position: (compute_common_loss if index else compute_hotspot_loss)(position),
+        topology=(sites, members),
+        rounds=120,
+        positive_rate=0.005,
+    )
+    simulator.run_until_finished()
+    (position,) = (key for key, model in models.items() if model == get_final_bytes(simulator))
+    return position
+
+
+@pytest.mark.parametrize("slope", [-1e-5, 1e-5])
+def test_a_defended_job_follows_the_validation_loss_of_the_shard_with_the_positives(slope):
+    position = run_job_with_hotspot(
+        lambda position: 0.3 + 5e-4 * abs(position - 50), lambda position: 0.005 + slope * position
+    )
+    assert position == 50
+
+
+def test_a_lying_hotspot_cannot_worsen_the_best_version_step_by_step():
+    """Each validation costs the others 0.019 in all, and the hotspot's allowance is 0.0475."""
+    position = run_job_with_hotspot(
+        lambda position: -1e9 * position, lambda position: 0.005 + 1e-4 * position
+    )
+    assert position == 30

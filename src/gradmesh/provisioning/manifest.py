@@ -93,6 +93,7 @@ class Manifest(Struct, frozen=True, kw_only=True, dict=True):
             owned_rows=self.owned_buckets,
             tracking=self._resolve_tracking(),
             validation_tolerance=self._compute_validation_tolerance(),
+            loss_scale=self.loss_scale,
             positive_rate=self.encoding.positive_rate,
         )
 

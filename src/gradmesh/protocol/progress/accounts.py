@@ -73,6 +73,8 @@ class ModelProgress(Struct, frozen=True, array_like=True):
         best_indexes: The checkpoints that may replace the last version. The last is the best one.
             It can follow an earlier one, which it has replaced without some worker's validation.
         selected_position: That of the earlier version that early stopping has returned to.
+        validation_excess: The validation loss that most workers have lost with the latest best
+            versions, which the shards with high label rates have preferred.
     """
 
     account_bytes: bytes
@@ -86,6 +88,7 @@ class ModelProgress(Struct, frozen=True, array_like=True):
     mean_share: float = 0.0
     best_indexes: tuple[int, ...] = ()
     selected_position: int | None = None
+    validation_excess: float = 0.0
 
     @property
     def accounts(self) -> Table:
@@ -187,6 +190,7 @@ def record_step(
         share=model.share + share,
         mean_share=mean_share,
         best_indexes=model.best_indexes,
+        validation_excess=model.validation_excess,
     )
     if np.count_nonzero(is_contributing) < len(accounts):
         accounts["initial_deficit"] += factor / memory * ~workers["is_expected"]

@@ -49,7 +49,7 @@ class _TransitionBuilder:
         self, parent: Ledger, header: Header, settings: ProtocolSettings, membership: Membership
     ) -> None:
         self._parent, self._index, self._initial_settings = parent, header.index, settings
-        self._settings = settings.apply_overrides(parent.overrides)
+        self._settings, self._membership = settings.apply_overrides(parent.overrides), membership
         self._ledger = replace(parent, contributors=b"")
         self._workers = copy_table(parent.worker_bytes, WORKER_TYPE)
         self._snapshots = {item.index: item for item in parent.snapshots}
@@ -308,16 +308,20 @@ class _TransitionBuilder:
             return stopping.Comparison(is_best=True)
         ledger.model = stopping.record_validations(ledger.model, round_sum.validations)
         best_position = self._snapshots[ledger.model.best_indexes[-1]].model.position
-        return stopping.compare_versions(ledger.model, best_position, self._workers, self._settings)
+        membership = self._membership.copy_version(ledger.membership_version)
+        return stopping.compare_versions(
+            ledger.model, best_position, self._workers, self._settings, membership
+        )
 
     def _validate_model(self, round_sum: RoundSum, parts: Participation) -> int:
         """Return the rounds that the job may skip."""
-        is_best, is_worse, skipped_rounds = self._compare_versions(round_sum)
+        is_best, is_worse, skipped_rounds, excess = self._compare_versions(round_sum)
         ledger, model = self._ledger, self._ledger.model
         if is_best or (not is_worse and self._has_repaid_best_version()):
             is_disputable = (parts.is_absent & self._workers["is_member"]).any()
             earlier = model.best_indexes[:1] if is_disputable else model.best_indexes[:-1]
             best_indexes = (*earlier, self._plan_parent_checkpoint())
+            model = replace(model, validation_excess=excess)
             ledger.model = stopping.replace_best_versions(model, best_indexes)
             return 0
         return skipped_rounds

@@ -112,6 +112,7 @@ class ProtocolSettings(Struct, frozen=True, kw_only=True):
         validation_rounds: The rounds between two validations, or 0 for a job that runs in full.
         validation_warmup_rounds: A version up to this position needs more evidence to stay best.
         validation_tolerance: The rise of the weighted sum of validation losses that is noise.
+        loss_scale: The ratio of the validation loss to the log loss.
         tensors: The parts of the model, in order. Without any, the clip's norm is Euclidean.
         positive_rate: The job's label rate, or 0 if its `Learner` cannot replace labels.
         batch_size: The rows in a minibatch, or 0 if that is unknown.
@@ -136,6 +137,7 @@ class ProtocolSettings(Struct, frozen=True, kw_only=True):
     validation_rounds: int = 0
     validation_warmup_rounds: int = 0
     validation_tolerance: float = 0.0
+    loss_scale: float = 1.0
     tensors: tuple[TensorProfile, ...] = ()
     positive_rate: float = 0.0
     batch_size: int = 0
