@@ -53,6 +53,22 @@ def test_unreadable_amendments_do_not_end_a_running_worker(tmp_path):
     assert len(list(read_event_messages(tmp_path, "kit_outdated"))) == 1
 
 
+def test_a_failed_write_of_the_amendments_is_repeated(tmp_path, monkeypatch):
+    monkeypatch.setattr("gradmesh.worker.kit_amendments._RETRY_SECONDS", 0)
+    (path := tmp_path / AMENDMENTS_FILE_NAME).mkdir()
+    event_log = EventLog(tmp_path, 0)
+    writer = KitAmendmentWriter(Kit(0, None, None, b"", directory=tmp_path), event_log)
+    for _ in range(2):
+        writer.write_amendments((b"{}",))
+    path.rmdir()
+
+    writer.write_amendments((b"{}",))
+
+    event_log.close()
+    assert path.read_bytes() == b"{}\n"
+    assert len(list(read_event_messages(tmp_path, "kit_outdated"))) == 1
+
+
 def test_a_worker_that_cannot_write_its_error_records_its_exit_code(tmp_path, monkeypatch):
     run = RunDirectory(tmp_path)
     run.process_table.clear_row(0)

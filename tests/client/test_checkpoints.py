@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 
 import gradmesh
-from gradmesh.client.checkpoints import RetainedCheckpoint
+from gradmesh.client.checkpoints import find_checkpoint_index
 from tests.worker.test_restored_amendments import start_job, stop_workers
 from tests.workspace import HOLD_SECONDS, TRAIN, wait_until
 
@@ -84,13 +84,11 @@ def test_the_result_says_until_which_round_a_removed_worker_trained(workspace):
     assert workspace.run_json("audit", "run")["removed_workers"] == removed
 
 
-def test_a_restore_of_a_checkpoint_that_was_discarded_meanwhile_fails(workspace, monkeypatch):
+def test_a_restore_of_a_checkpoint_that_was_discarded_meanwhile_fails(workspace):
     workers = start_job(workspace, 2)
-    discarded = RetainedCheckpoint(index=10**6, round=1, position=1, size=1, digest="")
-    monkeypatch.setattr("gradmesh.client.checkpoints.list_checkpoints", lambda _: [discarded])
 
     with pytest.raises(gradmesh.GradmeshError, match="nothing was restored"):
-        gradmesh.restore_checkpoint("operator", 1)
+        gradmesh.restore_checkpoint("operator", index=10**6)
 
     stop_workers(workspace, workers)
 
@@ -117,3 +115,31 @@ def test_revoke_prints_the_command_for_a_worker_that_was_removed_earlier(workspa
     gradmesh.remove_member("run", 2)
 
     assert "--round 0" in workspace.run("members", "revoke", "run", 2)
+
+
+def damage_copy(directory, checkpoint):
+    path = Path(directory, f"checkpoint-{checkpoint.digest}")
+    path.write_bytes(path.read_bytes()[::-1])
+
+
+def test_a_deployment_refuses_a_restore_without_an_intact_copy(workspace):
+    workers = start_job(workspace, 1)
+    checkpoint = wait_until(lambda: gradmesh.list_checkpoints("operator"))[0]
+    assert find_checkpoint_index(Path("operator"), 0) == checkpoint.index
+    damage_copy("state/0", checkpoint)
+
+    with pytest.raises(gradmesh.GradmeshError, match="no member has an intact copy"):
+        gradmesh.restore_checkpoint("operator", 0)
+
+    stop_workers(workspace, workers)
+
+
+def test_a_run_refuses_a_restore_only_without_an_intact_copy(workspace):
+    stop_run_at(workspace, 10)
+    checkpoint = gradmesh.list_checkpoints("run")[0]
+    for index in range(3):
+        assert find_checkpoint_index(Path("run"), 0) == checkpoint.index
+        damage_copy(f"run/workers/{index}", checkpoint)
+
+    with pytest.raises(gradmesh.GradmeshError, match="no member has an intact copy"):
+        gradmesh.restore_checkpoint("run", 0)

@@ -232,3 +232,10 @@ def test_atomic_write_sets_the_mode_and_survives_a_failure(tmp_path, monkeypatch
     with pytest.raises(OSError, match="sync failed"):
         write_atomically(path, b"lost")
     assert read_files(path.parent) == {"key.pem": b"new"}
+
+
+def test_a_partial_checkpoint_frees_its_space_before_any_other_write(tmp_path):
+    (path := tmp_path / "checkpoint-00.gradmesh-partial").write_bytes(b"partial")
+
+    with closing(DirectoryDisk(tmp_path)):
+        assert not path.exists()

@@ -1,16 +1,27 @@
 """`gradmesh checkpoints`: the certified checkpoints from which a job can continue."""
 
 from collections.abc import Iterable
+from contextlib import suppress
 from math import inf
 from pathlib import Path
 
 from msgspec import Struct
 
 from gradmesh.client.cluster import Cluster, create_unreachable_error, open_cluster
+from gradmesh.client.queries import fetch_stripe
 from gradmesh.client.states import is_state_directory, read_durable_state
 from gradmesh.client.views import read_stored_view, select_view
 from gradmesh.errors import GradmeshError, InputError
-from gradmesh.protocol import CheckpointStatus, list_checkpoint_statuses
+from gradmesh.protocol import (
+    CheckpointStatus,
+    StripeRequest,
+    compute_digest,
+    list_checkpoint_statuses,
+)
+from gradmesh.storage.disk import DirectoryReader
+from gradmesh.storage.segments import list_segment_numbers
+from gradmesh.storage.store import get_checkpoint_name
+from gradmesh.transport.errors import LinkError
 
 
 class RetainedCheckpoint(Struct, frozen=True):
@@ -38,13 +49,36 @@ def list_checkpoints(path: Path) -> list[RetainedCheckpoint]:
 def find_checkpoint_index(path: Path, round_number: int) -> int:
     # A discarded checkpoint can have the round of another one.
     checkpoints = sorted(list_checkpoints(path), key=lambda item: not item.is_discarded)
-    indexes = {checkpoint.round: checkpoint.index for checkpoint in checkpoints}
-    if round_number not in indexes:
+    by_round = {checkpoint.round: checkpoint for checkpoint in checkpoints}
+    if round_number not in by_round:
         raise InputError(
             f"the job retains no checkpoint of round {round_number}; it has those of rounds "
-            f"{sorted(indexes)}"
+            f"{sorted(by_round)}"
         )
-    return indexes[round_number]
+    cluster, checkpoint = open_cluster(path), by_round[round_number]
+    if not any(_may_have_copy(cluster, index, checkpoint) for index in cluster.membership.members):
+        raise GradmeshError(
+            f"no member has an intact copy of the checkpoint of round {round_number}, so the job "
+            "would stop at it; restore another round"
+        )
+    return checkpoint.index
+
+
+def _may_have_copy(cluster: Cluster, index: int, checkpoint: RetainedCheckpoint) -> bool:
+    """Return False only if worker `index` is known to lack an intact one."""
+    digest = bytes.fromhex(checkpoint.digest)
+    if cluster.run:
+        disk = DirectoryReader(cluster.run.get_state_directory(index))
+        # A log of an earlier release has no checkpoint files before its conversion.
+        is_converted = list_segment_numbers(disk.list_names())
+        data = disk.read_large(get_checkpoint_name(digest), 0, checkpoint.size)
+        return compute_digest(data) == digest or not is_converted
+    with suppress(KeyError, LinkError):
+        address = cluster.get_addresses()[index]
+        # The worker verifies the file between these two reads.
+        requests = (StripeRequest(digest, offset, size=1) for offset in (0, 1))
+        return all(fetch_stripe(cluster.kit, index, address, request) for request in requests)
+    return True
 
 
 def check_checkpoint_index(cluster: Cluster, index: int) -> None:

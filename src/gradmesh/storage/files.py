@@ -11,6 +11,7 @@ from typing import BinaryIO
 from gradmesh.paths import add_error_filename
 
 _TEMPORARY_SUFFIX = ".gradmesh-tmp"
+PARTIAL_SUFFIX = ".gradmesh-partial"
 _ACL_ATTRIBUTE = "system.posix_acl_access"
 
 
@@ -93,6 +94,6 @@ def write_atomically(path: Path, data: bytes, mode: int = 0o644) -> None:
 
 
 def remove_temporary_files(directory: Path) -> None:
-    """Remove what killed processes left of their replacements. None may be in progress."""
-    for path in directory.glob(f".*{_TEMPORARY_SUFFIX}"):
+    """Remove what ended processes left of their writes, which may have filled the disk."""
+    for path in [*directory.glob(f".*{_TEMPORARY_SUFFIX}"), *directory.glob(f"*{PARTIAL_SUFFIX}")]:
         path.unlink(missing_ok=True)

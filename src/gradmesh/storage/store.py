@@ -13,6 +13,7 @@ from gradmesh.packing import pack_payload, unpack_payload
 from gradmesh.protocol import Location
 from gradmesh.storage.counter import CommitCounter, CommitId
 from gradmesh.storage.disk import Disk, ReadableDisk
+from gradmesh.storage.files import PARTIAL_SUFFIX
 from gradmesh.storage.segments import (
     RECORD_PREFIX,
     RecordExtent,
@@ -24,7 +25,6 @@ from gradmesh.storage.segments import (
 )
 
 CHECKPOINT_NAME_PATTERN = re.compile(r"checkpoint-((?:[0-9a-f]{2})+)")
-_PARTIAL_SUFFIX = ".gradmesh-partial"
 _CORRUPT_SUFFIX = ".corrupt"
 # A commit's sync waits for the sync of any other file: see journal/checkpoint-interval.md.
 _MAX_SYNCED_BYTES = 2**23
@@ -165,7 +165,7 @@ class DiskStore(ReadOnlyStore):
         return Segment(location.segment, tail.checksum if tail else 0)
 
     def _create_file(self, name: str, parts: Sequence[Buffer]) -> None:
-        partial_name = name + _PARTIAL_SUFFIX
+        partial_name = name + PARTIAL_SUFFIX
         offset = 0
         for piece in _split_parts(parts):
             self._disk.write(partial_name, offset, *piece)
@@ -180,7 +180,7 @@ class DiskStore(ReadOnlyStore):
             is_set_aside = name.endswith(_CORRUPT_SUFFIX) and list_segment_numbers(
                 [name.removesuffix(_CORRUPT_SUFFIX)]
             )
-            if name.endswith(_PARTIAL_SUFFIX) or (self.damage and is_set_aside):
+            if name.endswith(PARTIAL_SUFFIX) or (self.damage and is_set_aside):
                 self._disk.delete(name)
         # In this order, an interrupted start leaves the damage for the next one to find.
         for number in reversed(list_segment_numbers(names)):

@@ -103,6 +103,8 @@ class CheckpointFiles:
                 return None
 
         def finish_read(data: Buffer | None, finished_at: float) -> None:
+            # A verification may have failed since the request.
+            data = data if digest in self.digests else None
             if data is not None and len(data) == size and digest in self.served_at:
                 self._striped_digests.add(digest)
             finish(data, finished_at)
