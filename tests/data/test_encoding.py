@@ -8,7 +8,8 @@ import pytest
 import xxhash
 
 from gradmesh.data.config import DataConfig
-from gradmesh.data.encoding import CategoricalFeature, FeatureEncoding
+from gradmesh.data.distribution import fit_scaling, merge_distributions, summarize_numbers
+from gradmesh.data.encoding import CategoricalFeature, FeatureEncoding, NumericFeature
 from gradmesh.data.reader import read_all
 from gradmesh.data.statistics import ShardStatistics, compute_statistics
 from gradmesh.errors import InputError
@@ -201,3 +202,11 @@ def test_statistics_and_encoding_round_trip_without_row_values(write_file, fit_e
     decoded = msgspec.json.decode(msgspec.json.encode(encoding), type=FeatureEncoding)
     assert decoded.compute_fingerprint() == encoding.compute_fingerprint()
     assert decoded.compute_fingerprint() != fit_encoding(path, ignore=("y",)).compute_fingerprint()
+
+
+def test_few_outliers_do_not_clip_a_narrow_column_to_a_constant():
+    ordinary = np.random.default_rng(0).normal(1100, 3, 1000)
+    parts = [summarize_numbers(numbers) for numbers in (ordinary, np.array([1e8, 1e9]))]
+    feature = fit_scaling(NumericFeature(name="x"), merge_distributions(parts, [1e5, 1]))
+    inputs = (np.arcsinh(ordinary / feature.asinh_scale) - feature.center) / feature.scale
+    assert np.abs(inputs).max() < 3 and inputs.std() > 0.03

@@ -158,6 +158,21 @@ def test_subdirectory_that_cannot_be_listed_blocks_only_if_it_is_in_use(worker, 
     assert worker.restart_shard() == list(range(10)) and len(worker.shard.rejected_files) == 2
 
 
+@pytest.mark.parametrize("name", ["archive.csv", "new.csv"])
+def test_file_that_is_deleted_during_a_scan_is_not_rejected(worker, monkeypatch, name):
+    def delete_and_read(file, open_file=csv_files.open_decompressed):
+        (worker.path / name).unlink(missing_ok=True)
+        return open_file(file)
+
+    for new_name in ("new.csv", "other.csv"):
+        worker.append_bytes(new_name, HEADER + format_rows(10, 20))
+    monkeypatch.setattr(csv_files, "open_decompressed", delete_and_read)
+    for _ in range(3):
+        rows = worker.read_rows(scan_count=1)
+        assert worker.shard.rejected_files == ()
+    assert len(rows) == 20 and worker.events == ["shard_changed"]
+
+
 def test_history_and_memory_do_not_grow_with_the_number_of_changes(worker):
     samplers, sizes = weakref.WeakSet(), []
     gc.disable()

@@ -1,3 +1,5 @@
+import os
+import shutil
 import subprocess
 import sys
 
@@ -7,6 +9,7 @@ import pytest
 from gradmesh.data.config import DataConfig
 from gradmesh.data.shards import find_shards, list_files
 from gradmesh.errors import InputError
+from gradmesh.provisioning.preflight import check_job
 
 
 def test_shards_are_in_natural_order_without_metadata_files(tmp_path, write_file):
@@ -54,3 +57,17 @@ def test_config_and_encoding_import_no_array_library():
         "print({'numpy', 'pyarrow'} & set(sys.modules))"
     )
     assert subprocess.check_output([sys.executable, "-c", script], text=True).strip() == "set()"
+
+
+@pytest.mark.parametrize("copy_file", [shutil.copy, os.link])
+def test_holdout_that_is_a_copy_of_a_shard_file_is_refused(write_file, tmp_path, copy_file):
+    for index in range(9):
+        write_file(f"shard/{index}.csv", {"x": [index + 0.5, 0.25], "label": [0, 1]})
+    for name in ("shard", "holdout"):
+        write_file(f"{name}/empty.csv", "x,label\n")
+    write_file("holdout/a.csv", {"x": [7.25, 0.5], "label": [0, 1]})
+    job_path = write_file("job.toml", '[data]\nshards = "shard"\nholdout = "holdout"')
+    check_job(job_path)
+    copy_file(tmp_path / "shard/1.csv", tmp_path / "holdout/b.csv")
+    with pytest.raises(InputError, match=r"b\.csv is a copy of rows of the shard"):
+        check_job(job_path)

@@ -88,7 +88,9 @@ def fit_scaling(feature: NumericFeature, distribution: Distribution) -> NumericF
     if scale > _MIN_RELATIVE_DEVIATION * abs(center) and _is_heavy_tailed(values, weights):
         asinh_scale = _choose_asinh_scale(values, weights)
         center, variance = _compute_moments(np.arcsinh(values / asinh_scale), weights)
-        scale = variance**0.5
+        # The center is only as exact as a bin, so a smaller scale could clip all ordinary values.
+        widths = np.log(2) / _BINS_PER_OCTAVE * values / np.hypot(values, asinh_scale)
+        scale = max(variance, float(np.average(widths**2, weights=weights)) / 12) ** 0.5
     return msgspec.structs.replace(feature, center=center, scale=scale, asinh_scale=asinh_scale)
 
 

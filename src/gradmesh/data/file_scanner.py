@@ -412,9 +412,13 @@ class FileScanner:
                 self._outdated_verdicts.discard(version)
             except InputError as error:
                 self._reject_file(version, file, error)
-        return self._verdicts[version] is None and version == read_file_version(file)
+        return not self._verdicts.get(version) and version == read_file_version(file)
 
     def _reject_file(self, version: FileVersion, file: DataFile, error: InputError) -> None:
+        # The next scan sees a deletion that has interrupted this one.
+        if isinstance(error, ReadError) and not (file.table_entry or read_file_version(file)):
+            self._verdicts.pop(version, None)
+            return
         if str(error) != str(self._verdicts.get(version)):
             self._report_rejection(f"{error}. {_describe_consequence(file, error)}.")
         # The traceback would retain the file's rows.

@@ -124,7 +124,8 @@ def plan_segments(
 ) -> tuple[list[RowGroup], int]:
     """Return the row groups and the segment count, which is 1 for a shard that is loaded whole."""
     # Most shards with CSV files have no others, and need no memo.
-    if not (sources and is_parquet(sources[0].file.path)):
+    first_path = sources[0].file.path if sources else None
+    if not (first_path and (first_path.suffix == ".parquet" or is_parquet(first_path))):
         return [], 1
     digests = {
         file: Source(file).compute_digest() for file in dict.fromkeys(s.file for s in sources)

@@ -21,8 +21,9 @@ from gradmesh.data.merged_statistics import (
     merge_frequencies,
     merge_statistics,
 )
-from gradmesh.data.reader import iterate_batches
-from gradmesh.data.shards import find_shards
+from gradmesh.data.reader import encode_file, iterate_batches
+from gradmesh.data.shard_fingerprint import compute_shard_fingerprint, find_digests
+from gradmesh.data.shards import find_shards, list_data_files
 from gradmesh.data.statistics import (
     ShardStatistics,
     compute_statistics,
@@ -139,7 +140,7 @@ def check_job(
         plan = _plan_model(manifest, shards, document, job_path.parent)
         if statistics_directory is None and job.data.holdout is not None:
             with prefix_errors("data.holdout"):
-                _check_holdout(job_path.parent / job.data.holdout, plan.manifest)
+                _check_holdout(job_path.parent / job.data.holdout, plan.manifest, paths)
     _warn_of_equal_rows(plan.manifest, shards)
     return plan if statistics_directory else dataclasses.replace(plan, shard_paths=paths)
 
@@ -296,6 +297,18 @@ def _warn_of_equal_rows(manifest: Manifest, shards: list[ShardStatistics]) -> No
         )
 
 
-def _check_holdout(path: Path, manifest: Manifest) -> None:
+def _check_holdout(path: Path, manifest: Manifest, shard_paths: list[Path]) -> None:
     if not sum(len(batch.labels) for batch in iterate_batches(path, manifest.encoding)):
         raise InputError(f"{path} has no rows; name data with labelled rows, or remove the key")
+    files = {
+        digest: file
+        for file in list_data_files(path)
+        for digest in compute_shard_fingerprint([file])
+    }
+    for shard_path in shard_paths:
+        for digest in find_digests(list_data_files(shard_path), files):
+            if any(encode_file(files[digest], manifest.encoding)):
+                raise InputError(
+                    f"{files[digest]} is a copy of rows of the shard {shard_path}, so its metrics "
+                    "would be those of trained rows; name other rows, or remove the key"
+                )
