@@ -174,3 +174,8 @@ def test_an_allowance_reaches_every_worker_and_can_be_lowered(workspace):
             allow_member(kits, index, allowance)
     membership = load_kit(kits).create_membership()
     assert (membership.version, membership.allowances) == (2, {1: 2.0})
+
+
+def test_the_only_worker_with_an_address_needs_a_successor(workspace):
+    with pytest.raises(InputError, match="no other member has an address"):
+        members.remove_member(provision_kits(workspace, 2, outbound_only=[1]), 0)

@@ -6,9 +6,7 @@ import pytest
 
 from gradmesh.client import queries
 from gradmesh.client.queries import query_all_workers, query_workers
-from gradmesh.protocol import StripeRequest
 from gradmesh.worker.query_handler import Query
-from tests.workspace import wait_until
 
 KIT = SimpleNamespace(manifest=SimpleNamespace(create_hello=lambda: None), credentials=None)
 
@@ -71,8 +69,3 @@ def test_a_distant_worker_is_awaited_until_an_answer_is_conclusive(asked_indexes
     monkeypatch.setattr(queries, "_STRAGGLER_SECONDS", 0)
     result = query_workers(KIT, dict.fromkeys([0, 599]), Query(), has_index_above(0))
     assert list_indexes(result) == [0, 599]
-
-
-def test_stripe_requests_are_repeated_although_none_is_answered(asked_indexes):
-    with queries.repeat_stripe_request(KIT, 600, None, StripeRequest(bytes(16), 0), 0.01):
-        wait_until(lambda: len(asked_indexes) > 3)

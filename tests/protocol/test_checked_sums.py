@@ -9,7 +9,8 @@ from msgspec import msgpack
 from msgspec.structs import replace
 
 from benchmarks.attacks.placement import parse_faults
-from gradmesh.protocol import Entry, Header, RoundSum, SignedHeader, Vote, encode_mask
+from gradmesh.client.audit import convert_verdict
+from gradmesh.protocol import Entry, Header, RoundSum, SignedHeader, Vote, encode_mask, judge_state
 from gradmesh.protocol.overlay.links import LinkTable
 from gradmesh.protocol.reduce import checks, summing
 from gradmesh.protocol.reduce.checks import check_inputs
@@ -232,4 +233,7 @@ def test_an_aggregator_whose_only_child_is_a_colluder_is_checked_through_it():
     )
     simulator.run_until_finished()
     assert 20 in get_final_state(simulator).clip_state.list_disputed_workers()
-    assert simulator.audit().verdict == "incomplete"
+    assert (offline := simulator.audit()).verdict == "incomplete"
+    online = convert_verdict(judge_state(get_final_state(simulator), simulator.membership), set())
+    assert online.verdict == "incomplete" and 20 in online.altered_sums
+    assert online.failed_checks == offline.failed_checks

@@ -13,7 +13,7 @@ import numpy as np
 from gradmesh.audit.changes import find_logged_failures
 from gradmesh.audit.offline import AuditReport
 from gradmesh.protocol import (
-    ClipState,
+    AuditVerdict,
     Finding,
     Membership,
     Push,
@@ -48,12 +48,11 @@ def audit_durable_states(
     missing, summary = membership.members.keys() - states.keys(), WeightSummary({})
     violations, relative_error = _describe_log_faults(states, membership), None
     altered_sums: tuple[int, ...] = ()
-    is_incomplete = False
+    logged = AuditVerdict("passed")
     if (newest := select_newest_state(states.values())) and newest.head.plan.round:
         summary = summarize_weights(newest.head.ledger, membership)
         logged = judge_state(newest.head, membership)
         missing.update(logged.missing_workers)
-        is_incomplete = logged.verdict != "passed"
     if round_input := _find_latest_input(states):
         relative_error, altered_pushes = _replay_input(round_input, states)
         altered_sums = tuple(push.sender for push in altered_pushes)
@@ -69,9 +68,8 @@ def audit_durable_states(
         for index, state in states.items()
         for message in state.hard_state.findings
     )
-    clip_state = newest.head.clip_state if newest else ClipState()
-    altered_sums = tuple(sorted({*altered_sums, *clip_state.list_disputed_workers()}))
-    is_incomplete |= bool(missing or altered_sums)
+    altered_sums = tuple(sorted({*altered_sums, *logged.altered_sums}))
+    is_incomplete = missing or altered_sums or logged.verdict != "passed"
     verdict: Verdict = "failed" if violations else "incomplete" if is_incomplete else "passed"
     return AuditReport(
         passed=verdict == "passed",
@@ -81,7 +79,7 @@ def audit_durable_states(
         violations=tuple(violations),
         findings=tuple(dict.fromkeys((*findings, *stored_findings))),
         altered_sums=altered_sums,
-        failed_checks={i: clip_state.list_signers(i) for i in sorted(clip_state.failed_checks)},
+        failed_checks=logged.failed_checks,
         failed_changes=find_logged_failures(newest.committed.ledger, membership) if newest else (),
     ).add_weights(summary)
 

@@ -8,6 +8,7 @@ from typer import Argument, Option
 
 from gradmesh.cli import output
 from gradmesh.cli.parameters import IsJson
+from gradmesh.client.descriptions import describe_altered_sums, describe_failed_change
 
 app = typer.Typer()
 
@@ -58,6 +59,10 @@ def run_export_command(
     for index, weight in progress.clipped_workers.items():
         output.print_limit(index, weight)
     output.print_missing_workers(progress.missing_workers)
+    if progress.altered_sums:
+        print(describe_altered_sums(progress.altered_sums))
+    for change in progress.failed_changes:
+        print(describe_failed_change(change))
 
 
 @app.command("predict")

@@ -49,7 +49,11 @@ def audit_job(path: Path, wait_seconds: float = DEFAULT_WAIT_SECONDS) -> JobAudi
         # A verdict is also incomplete for a moment while the terms of live workers are spreading.
         is_waiting = report.verdict == "incomplete" and not (
             report.snapshot_index
-            and (report.rejected_files or all(map(_has_unreachable_member, answers)))
+            and (
+                report.rejected_files
+                or report.altered_sums
+                or all(map(_has_unreachable_member, answers))
+            )
         )
         outdated = list_outdated_workers(cluster, answers)
         if not (is_waiting or outdated) or time.monotonic() >= deadline:
@@ -200,6 +204,8 @@ def convert_verdict(
         missing_workers=tuple(sorted(missing)),
         violations=(_ALARM,) if name == "failed" else (),
         findings=findings,
+        altered_sums=verdict.altered_sums,
+        failed_checks=verdict.failed_checks,
         mode="online",
         snapshot_index=verdict.snapshot_index,
     )

@@ -88,9 +88,15 @@ def list_membership_warnings(status: "JobStatus") -> list[str]:
     if status.has_pending_change:
         warnings.append("a change of this kit is pending: no quorum has logged it yet")
     warnings += map(describe_failed_change, status.failed_changes)
+    if status.altered_sums:
+        warnings.append(describe_altered_sums(status.altered_sums))
     if status.has_lost_defense:
         warnings.append(describe_lost_defense(len(status.workers)))
     return warnings
+
+
+def describe_altered_sums(indexes: Collection[int]) -> str:
+    return f"altered sums: {describe_workers(indexes)} failed the checks; see `gradmesh audit`"
 
 
 def describe_failed_change(change: "FailedChange") -> str:

@@ -6,7 +6,7 @@ from collections.abc import Sequence
 from contextlib import suppress
 
 from gradmesh.client.cluster import Cluster, create_unreachable_error
-from gradmesh.client.queries import fetch_stripe, repeat_stripe_request
+from gradmesh.client.queries import fetch_stripe
 from gradmesh.client.views import select_view
 from gradmesh.errors import GradmeshError
 from gradmesh.protocol import (
@@ -85,12 +85,7 @@ def _download_stripes(cluster: Cluster, checkpoint: CheckpointStatus, index: int
     """Return less than the checkpoint if worker `index` fails."""
     data, address = bytearray(), cluster.get_addresses()[index]
     max_pause_seconds, next_request_at = cluster.job.network.link_timeout_seconds, 0.0
-    # A worker deletes no checkpoint within a liveness timeout of a request, also an empty one.
-    empty_request = StripeRequest(checkpoint.digest, checkpoint.size)
-    with (
-        suppress(LinkError),
-        repeat_stripe_request(cluster.kit, index, address, empty_request, max_pause_seconds / 2),
-    ):
+    with suppress(LinkError):
         while len(data) < checkpoint.size:
             time.sleep(max(0.0, next_request_at - time.monotonic()))
             started_at, request = time.monotonic(), StripeRequest(checkpoint.digest, len(data))

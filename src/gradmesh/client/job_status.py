@@ -60,3 +60,4 @@ class JobStatus(Struct, frozen=True, kw_only=True):
     is_continuous: bool = False
     settings: Overrides = {}
     failed_changes: tuple[FailedChange, ...] = ()
+    altered_sums: tuple[int, ...] = ()

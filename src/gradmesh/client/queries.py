@@ -1,12 +1,11 @@
 """Control queries: what the command line asks running workers."""
 
 import asyncio
-from collections.abc import Callable, Coroutine, Iterator, Mapping, Sequence
+from collections.abc import Callable, Coroutine, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager, suppress
+from contextlib import suppress
 from dataclasses import dataclass, field
 from itertools import islice
-from threading import Event
 from typing import TypeVar
 
 import msgspec
@@ -91,32 +90,6 @@ def fetch_stripe(kit: Kit, index: int, address: Address, request: StripeRequest)
     return _run_coroutine(
         query_worker(address, index, kit.credentials, hello, payload, _STRIPE_TIMEOUT_SECONDS)
     )
-
-
-@contextmanager
-def repeat_stripe_request(
-    kit: Kit, index: int, address: Address, request: StripeRequest, interval_seconds: float
-) -> Iterator[None]:
-    """No request waits for the previous one, so they arrive at this interval on any link."""
-    hello, payload = kit.manifest.create_hello(), msgspec.msgpack.encode(Query(stripe=request))
-    is_done = Event()
-
-    async def send_request() -> None:
-        with suppress(LinkError):
-            await query_worker(address, index, kit.credentials, hello, payload, _TIMEOUT_SECONDS)
-
-    async def send_requests() -> None:
-        tasks: set[asyncio.Task[None]] = set()
-        while not await asyncio.to_thread(is_done.wait, interval_seconds):
-            tasks = {task for task in tasks if not task.done()}
-            tasks.add(asyncio.create_task(send_request()))
-
-    with ThreadPoolExecutor(1) as executor:
-        executor.submit(asyncio.run, send_requests())
-        try:
-            yield
-        finally:
-            is_done.set()
 
 
 def _run_coroutine(coroutine: Coroutine[None, None, Result]) -> Result:

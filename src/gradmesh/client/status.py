@@ -76,6 +76,7 @@ def get_job_status(path: Path) -> JobStatus:
         has_pending_change=log_view is not None
         and (not log_view.final_digest or has_pending_extension(cluster, log_view))
         and log_view.model_membership_version < cluster.membership.version,
+        altered_sums=view.audit.altered_sums if view else (),
         failed_changes=find_failed_changes(cluster, log_view),
         rejected_files=collect_rejected_files(cluster, view, statuses),
         quality=summarize_sites(reports, view.members if view else ()),

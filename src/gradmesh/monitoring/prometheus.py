@@ -143,6 +143,7 @@ def _create_cluster_metrics(status: WorkerStatus) -> Iterator[Metric]:
     for name, description, value in (
         ("audit_snapshot_index", "The latest audited entry.", audit.snapshot_index),
         ("audit_relative_error", "The error of the tracker sum.", audit.relative_error),
+        ("audit_altered_sums", "The aggregators that have altered a sum.", len(audit.altered_sums)),
         ("leader", "The index of the worker that leads the term.", term.leader),
     ):
         yield _create_gauge(name, description, [], {(): value})

@@ -18,7 +18,6 @@ from gradmesh.protocol.wire.status import (
     Finding,
     MemberStatus,
     TermStatus,
-    Verdict,
     WorkerStateName,
     WorkerStatus,
 )
@@ -105,14 +104,23 @@ def judge_state(
     ledger, is_trained = state.ledger, state.plan.round > 0
     underweighted = summarize_weights(ledger, membership).missing_workers if is_trained else ()
     missing = tuple(sorted(membership.members.keys() & {*absent_workers, *underweighted}))
+    clip_state = state.clip_state
+    report = AuditVerdict(
+        missing_workers=missing,
+        altered_sums=tuple(sorted(clip_state.list_disputed_workers())),
+        failed_checks={i: clip_state.list_signers(i) for i in sorted(clip_state.failed_checks)},
+    )
     if ledger.failed_index:
-        return AuditVerdict("failed", ledger.failed_index, None, missing)
+        return replace(report, verdict="failed", snapshot_index=ledger.failed_index)
     if not is_trained:
-        return AuditVerdict(missing_workers=missing)
+        return report
     has_rejections = ledger.workers["rejected_file_count"][ledger.workers["is_member"]].any()
-    is_incomplete = missing or has_rejections or state.clip_state.list_disputed_workers()
-    verdict: Verdict = "incomplete" if is_incomplete else "passed"
-    return AuditVerdict(verdict, state.entry.index, 0.0 if state.header else None, missing)
+    return replace(
+        report,
+        verdict="incomplete" if missing or has_rejections or report.altered_sums else "passed",
+        snapshot_index=state.entry.index,
+        relative_error=0.0 if state.header else None,
+    )
 
 
 def _get_own_state(node: Node) -> WorkerStateName:

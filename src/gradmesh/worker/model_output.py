@@ -42,6 +42,8 @@ def encode_metadata(manifest: Manifest, trained: TrainedModel) -> dict[str, str]
     }
     if trained.has_unverified_weights:
         fields["has_unverified_weights"] = True
+    if trained.altered_sums:
+        fields["altered_sums"] = trained.altered_sums
     if trained.failed_changes:
         fields["failed_changes"] = trained.failed_changes
     metadata = {key: msgspec.json.encode(value).decode() for key, value in fields.items()}

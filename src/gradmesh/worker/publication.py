@@ -59,17 +59,20 @@ class TrainedModel(Struct, frozen=True):
     audit: Verdict = "incomplete"
     is_averaged: bool = False
     failed_changes: tuple[FailedChange, ...] = ()
+    altered_sums: tuple[int, ...] = ()
 
 
 def describe_model(model: FloatVector, state: JobState, membership: Membership) -> TrainedModel:
     ledger, summary = state.ledger, summarize_weights(state.ledger, membership)
+    verdict = judge_state(state, membership)
     return TrainedModel(
         model,
         ledger.round,
         ledger.model_position,
         is_job_over(ledger, membership),
         *summary,
-        audit=judge_state(state, membership).verdict,
+        audit=verdict.verdict,
+        altered_sums=verdict.altered_sums,
         failed_changes=find_logged_failures(ledger, membership),
     )
 

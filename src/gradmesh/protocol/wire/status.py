@@ -59,12 +59,15 @@ class AuditVerdict(Struct, frozen=True):
         relative_error: 0 if the checksums cancel, else an estimate from projections. None if no
             snapshot could be checked.
         missing_workers: The members that the verdict does not cover.
+        altered_sums: As in `AuditReport`, like `failed_checks`.
     """
 
     verdict: Verdict = "incomplete"
     snapshot_index: int = 0
     relative_error: float | None = None
     missing_workers: tuple[int, ...] = ()
+    altered_sums: tuple[int, ...] = ()
+    failed_checks: dict[int, list[int]] = {}
 
 
 class Finding(Struct, frozen=True):
