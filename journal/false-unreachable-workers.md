@@ -10,7 +10,7 @@ After a restart of a minority, the voters of the stored entry counted, so `audit
 | The leader's subtree as it is, passed down the tree, and smoothed by each worker over four ticks | Chosen |
 
 The voters of a new entry count too, so that a returned worker shows at once. My first version missed that restarted workers fetch their last entries from each other, which made those
-"new". They now count only while the leader has a quorum.
+"new". My second version required a quorum in the leader's subtree, which a worker learns only a tick after its first rounds. They now count once this process has voted for an entry.
 
 In simulated jobs of 40 and 42 workers, with rounds of 0.01 s to 3 s, gradient times that vary by up to 90%, and with and without four slow workers, none of 1,000 samples of any of eight jobs had an unreachable worker.
 

@@ -31,6 +31,11 @@ def plan_removal(cluster: Cluster, indexes: set[int], *, is_revocation: bool) ->
         )
     required -= waived
     if (blocking := sorted(indexes & required)) and not (has_copy or is_revocation):
+        if cluster.run is None and cluster.get_addresses().keys() <= indexes:
+            raise InputError(
+                f"cannot remove {describe_workers(blocking)}: no other member has an address, so "
+                "none can show that it has their rounds. First add a successor with --address"
+            )
         raise InputError(
             f"cannot remove {describe_workers(blocking)}: each may have published rounds, or a "
             "final model, that no remaining member has. Start each and the other members, and "
@@ -73,12 +78,6 @@ def _inspect_deployment(cluster: Cluster, indexes: set[int], *, is_revocation: b
     own_statuses = query_all_workers(cluster.kit, own_addresses, Query(attachment="none")).statuses
     other_addresses = {i: address for i, address in addresses.items() if i not in indexes}
     statuses = cluster.query_members(addresses=other_addresses).statuses
-    if own_addresses and not (other_addresses or is_revocation):
-        raise InputError(
-            f"cannot remove {describe_workers(own_addresses)}: no other member has an address, so "
-            "none could confirm the change. First add a successor with --address, or use "
-            "`gradmesh members revoke`"
-        )
     if (view := select_view(statuses, cluster)) is None:
         # No waiver counts, because only a member's version shows whether it has expired.
         return _find_required_workers(membership, indexes, membership.version), False, set()

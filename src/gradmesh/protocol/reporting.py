@@ -133,7 +133,7 @@ def _list_members(node: Node) -> tuple[MemberStatus, ...]:
     committed_round, statuses = node.committed_state.plan.round, []
     connected_mask = node.roles.router.subtree_mask
     if node.links.live_links:
-        connected_mask |= node.waits.find_connected_workers(node.roles)
+        connected_mask |= node.waits.find_connected_workers(node.roles, node.voter.is_starting)
     for status in list_member_statuses(node.state.ledger, node.membership):
         index, round_number = status.index, min(status.round, committed_round)
         state: WorkerStateName = "training" if connected_mask >> index & 1 else "unreachable"

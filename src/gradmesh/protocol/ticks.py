@@ -35,7 +35,13 @@ class Ticker:
         parts.files.scrub_checkpoints(now)
         is_silent = now >= self._rounds.progressed_at + network.liveness_timeout_seconds
         parts.waits.is_waiting = is_silent and not parts.is_final
-        parts.waits.update_state(roles, self._rounds.subtree, parts.completion.finished_mask, now)
+        parts.waits.update_state(
+            roles,
+            self._rounds.subtree,
+            parts.completion.finished_mask,
+            parts.voter.is_starting,
+            now,
+        )
         if is_silent:
             roles.router.restore_parent(parts.log.head.index, now)
             discovery.update_masks(parts.log.head, is_recovering=parts.reported_round is None)

@@ -40,15 +40,17 @@ class WaitReport:
         """A new leader needs some rounds to name a worker again, so this has recent ones too."""
         return create_mask(self._slow_times)
 
-    def find_connected_workers(self, roles: TermRoles) -> int:
+    def find_connected_workers(self, roles: TermRoles, is_starting: bool) -> int:
         """Return the mask of those that this process has recently known to be connected."""
-        mask = reduce(or_, self._connected_masks, self._sample_connected_workers(roles))
+        mask = reduce(
+            or_, self._connected_masks, self._sample_connected_workers(roles, is_starting)
+        )
         # A dead worker leaves the search's mask only slowly, and a long round needs no search.
         is_long_round = self.state.connected and self.state.wait_reason in (None, *_ROUND_REASONS)
         return mask if is_long_round else mask | self._discovery.reachable_mask
 
     def update_state(
-        self, roles: TermRoles, subtree: Subtree, finished_mask: int, now: float
+        self, roles: TermRoles, subtree: Subtree, finished_mask: int, is_starting: bool, now: float
     ) -> None:
         """Announcing each change of `finished_mask` at once would take n packets on each link."""
         leader, parent = roles.leader, roles.router.parent
@@ -75,7 +77,8 @@ class WaitReport:
             )
         else:
             self.state = PeerState(0, wait_reason="quorum" if self.is_waiting else None)
-        mask, self._sampled_head = self._sample_connected_workers(roles), roles.inbox.context.head
+        mask = self._sample_connected_workers(roles, is_starting)
+        self._sampled_head = roles.inbox.context.head
         # During a failover nothing is known, until the search for reachable workers begins.
         if mask or self.is_waiting:
             self._connected_masks.append(mask)
@@ -92,10 +95,10 @@ class WaitReport:
             i: time for i, time in times.items() if now < time + self.timeout_seconds
         }
 
-    def _sample_connected_workers(self, roles: TermRoles) -> int:
-        """The voters of an entry count only if it is new. Without a quorum, it is from a log."""
+    def _sample_connected_workers(self, roles: TermRoles, is_starting: bool) -> int:
+        """The voters of an entry count only if it is new, and so none from a peer's stored log."""
         context, mask = roles.inbox.context, _get_leader_subtree(roles)
-        is_new = self._sampled_head not in (None, context.head) and context.roster.is_quorum(mask)
+        is_new = self._sampled_head != context.head and not is_starting
         return mask | context.present_mask * is_new
 
 
