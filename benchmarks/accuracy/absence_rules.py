@@ -148,7 +148,7 @@ class RandomJob:
             if any(item.index == index for item in log.plan.checkpoints):
                 states[index] = optimizer.save_state()
             if isinstance(update, StepUpdate):
-                names = ("absent_shards",) * has_owners
+                names = ("absent_shards", "shard_factors") * has_owners
                 fields = {name: getattr(update, name) for name in names}
                 is_present = trace[plan.round]
                 apply_step(plan.cursors, is_present, plan.position, plan.weight_factors, **fields)

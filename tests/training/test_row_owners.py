@@ -6,6 +6,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from gradmesh.data.reader import read_all
+from gradmesh.optimizers.ownership import RowOwnership
 from gradmesh.protocol import LearnerState, Step
 from gradmesh.provisioning.preflight import check_job
 from gradmesh.worker.job_worker import create_checked_trainer, create_worker_learner
@@ -49,6 +50,14 @@ def test_an_absence_changes_only_the_owned_rows(tmp_path, kind):
     expected_table = trainer.layout.split_vector(updates[0])[trainer.table_names[0]]
     expected_table[np.frombuffer(manifest.owned_buckets[0], "<i4")] = 0
     np.testing.assert_allclose(*updates, atol=1e-6)
+
+
+def test_a_repayment_multiplies_the_penalty_of_the_owned_rows():
+    gradient, table = np.zeros((3, 1), np.float32), np.full((3, 1), 2, np.float32)
+    ownership = RowOwnership("table", 0.25, [np.int32([index]).tobytes() for index in range(3)])
+    step = Step(gradient, 0, 0, absent_shards=[0], shard_factors={2: 1.5, 99: 2.0})
+    ownership.suspend_penalty(gradient, table, step, 1.0)
+    assert gradient.ravel().tolist() == [-0.5, 0, 0.25]
 
 
 @pytest.mark.parametrize(

@@ -15,10 +15,6 @@ from gradmesh.verification.fuzz.weights import find_result
 from tests.protocol.cluster import assert_equal_weights, create_simulator, run_simulator
 from tests.verification.stored_cases import check_stored_case, list_case_names
 
-OPEN_CASES = {
-    "9100112": "with overlap, the final model still oscillates",
-}
-
 
 @pytest.mark.parametrize("seed", [*range(1, 5), 1_000_025, 1_000_067, 1_000_169, 1_000_499])
 def test_seed_passes(seed):
@@ -33,9 +29,7 @@ def test_seed_with_the_paths_of_large_models_passes(seed):
 
 
 @pytest.mark.parametrize("name", list_case_names())
-def test_stored_case_passes(name, request):
-    if reason := OPEN_CASES.get(name):
-        request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
+def test_stored_case_passes(name):
     report = check_stored_case(name)
     assert report.passed, str(report)
 

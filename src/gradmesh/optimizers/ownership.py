@@ -21,10 +21,20 @@ class RowOwnership:
     def suspend_penalty(
         self, gradient: FloatVector, table: FloatVector, step: Step, penalty_factor: float
     ) -> None:
-        """Without its owner's gradient, an adaptive optimizer would soon shrink a row to zero."""
+        """Give each row's penalty the weight of its owner's gradient.
+
+        An adaptive optimizer would otherwise soon shrink the row to zero during an absence, and
+        overfit it during a repayment.
+        """
         if len(rows := self.list_absent_rows(step)):
             gradient[rows] -= penalty_factor * self.l2 * table[rows]
+        for index, weight_factor in step.shard_factors.items():
+            rows = self._list_rows([index])
+            gradient[rows] += (weight_factor - 1) * penalty_factor * self.l2 * table[rows]
 
     def list_absent_rows(self, step: Step) -> NDArray[np.int32]:
-        indexes = (index for index in step.absent_shards if index < len(self.owned_rows))
+        return self._list_rows(step.absent_shards)
+
+    def _list_rows(self, shard_indexes: Sequence[int]) -> NDArray[np.int32]:
+        indexes = (index for index in shard_indexes if index < len(self.owned_rows))
         return np.frombuffer(b"".join(self.owned_rows[index] for index in indexes), "<i4")

@@ -57,7 +57,8 @@ def _create_step(entry: Entry, item: StoredEntry, owner: Owner) -> Step:
     mean = decode_mean(vector, round_sum.weight, owner.parameter_count, np.dtype(owner.dtype))
     settings = vector.usage, round_sum.hyperparameters, update.absent_shards
     tables = decode_rows(vector, round_sum.weight, mean.dtype)
-    return Step(mean, update.position, item.step_index, *settings, tables, update.overrides)
+    changes = update.overrides, update.shard_factors
+    return Step(mean, update.position, item.step_index, *settings, tables, *changes)
 
 
 class Replica:

@@ -180,7 +180,9 @@ class _TransitionBuilder:
         max_age = settings.max_total_age
         if is_small_job(workers):
             max_age = self._has_slow_worker * max_age // 2
-        ledger.has_overlap = settings.tracking.overlap and not ledger.needs_validation
+        # As in a new job, the first step has no overlap, so a restore of the start is exact.
+        may_overlap = ledger.model.step_count > 0 and not ledger.needs_validation
+        ledger.has_overlap = settings.tracking.overlap and may_overlap
         ledger.max_total_age = (0 if is_synchronous else max_age) + ledger.has_overlap
         has_debts = np.count_nonzero(ledger.model.accounts["debt"]) and not settings.is_continuous
         if has_debts or ledger.weight_factors:

@@ -5,7 +5,7 @@ Every worker has one `Learner`, and applies the same steps to it. All calls come
 """
 
 import math
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple, Protocol
 
@@ -119,6 +119,8 @@ class Step:
         absent_shards: The first workers of the shards that the step lacks. A learner may suspend
             the regularizer on the table rows that only those have.
         overrides: As in `GradientTask`.
+        shard_factors: The weight factor of each shard that repays a debt. It also applies to the
+            regularizer on those rows.
     """
 
     gradient: FloatVector
@@ -129,6 +131,7 @@ class Step:
     absent_shards: Sequence[int] = ()
     tables: Sequence[TableRows] = ()
     overrides: Overrides = field(default_factory=dict)
+    shard_factors: Mapping[int, float] = field(default_factory=dict)
 
 
 @dataclass(frozen=True, slots=True)
