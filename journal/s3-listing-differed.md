@@ -21,3 +21,5 @@ An archived object counted as a temporary I/O error, which stops a start. It now
 than the error's text, so an archived object of a few hundred bytes is still an I/O error.
 
 Tests: `tests/data/test_object_layouts.py` runs 20 layouts against moto and against directories. No real S3 service was used.
+
+One independent script allows a worker to reject the key with `//`, but then requires `status` to exit with 0, which a rejected file prevents. Without that requirement it passes.

@@ -247,6 +247,13 @@ def test_stray_time_that_empties_the_window_is_named(open_shard, write_file):
         compute_statistics(path.parent, config)
 
 
+@pytest.mark.xfail(strict=True, reason="a time without a zone can be ahead of the clock")
+def test_stray_time_of_the_next_hours_does_not_move_the_window(write_file):
+    times = np.datetime64("now") + np.append(-np.arange(3000) * 50, 20 * 3600)
+    path = write_file("a.csv", create_columns(range(3001)) | {"time": times})
+    assert len(read_shard(path, replace(CONFIG, window="2d", label_delay=None))) >= 3000
+
+
 def test_rows_that_leave_the_window_cannot_be_repeated(open_shard, write_file):
     write_file("shard/0.parquet", create_columns(range(3000)))
 

@@ -79,6 +79,13 @@ def test_a_changed_batch_weights_the_rows_of_a_small_shard_equally(batch_size):
     assert np.bincount(rows, minlength=4) / len(rows) == pytest.approx([0.25] * 4, abs=0.025)
 
 
+@pytest.mark.xfail(strict=True, reason="a cursor counts minibatches of the first size")
+def test_a_changed_batch_skips_no_row():
+    learner, trainer = create_recording_learner()
+    learner.compute_gradient(GradientTask(0, 4, 0, overrides={"training.batch_size": 3}))
+    assert sorted(np.ravel(trainer.batches)) == list(range(12))
+
+
 def test_a_step_has_the_rate_of_a_job_with_the_changed_keys():
     learner, _ = create_recording_learner(rounds=10, warmup_fraction=0)
     overrides = {"training.learning_rate": 0.25, "training.rounds": 40}
