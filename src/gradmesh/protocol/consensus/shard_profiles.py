@@ -1,6 +1,6 @@
 """What the members' statistics say about their gradients, relative to the present members.
 
-A `gradient_scale` multiplies a worker's limits. Its sum over any `f` workers has a ceiling, so that
+Statistics widen a worker's limits. Each part has a ceiling on its sum over any `f` workers, so that
 no statistics let attackers outweigh the others. journal/ceilings-of-the-clip.md
 """
 
@@ -13,12 +13,20 @@ from gradmesh.protocol.consensus.members import Member, Membership
 from gradmesh.protocol.consensus.roster import count_attackers
 from gradmesh.protocol.wire.settings import ProtocolSettings
 
-# The relative `gradient_scale` of `f` workers, as a fraction of the other workers' number. With
-# the default `influence.limit` of 3, their limits then add up to half of the others' gradients.
-_MAX_SCALE_FRACTION = 1 / 6
-# The label deviations of `f` workers that count across the zero-label gradient, as a fraction of
-# the others' positive labels. A larger hotspot needs no more, because the model fits its frauds.
-_MAX_ORTHOGONAL_FRACTION = 0.45
+# The next three are ceilings on a sum over `f` workers, for each of the other workers.
+# This is for the relative scale that multiplies the median length. An attack lengthens that median,
+# and with 1/6 it did so without end.
+_MAX_RADIUS_SCALE = 0.1
+# This is for the relative scale that multiplies limits in units of labels, which no attack changes.
+_MAX_GRADIENT_SCALE = 0.4
+# This is for the label deviation across the zero-label gradient, in multiples of the job's rate.
+# A larger hotspot needs no more, because the model fits its frauds.
+_MAX_ORTHOGONAL_DEVIATION = 0.45
+# A shard is likely to be clipped if its statistics exceed a ceiling by this factor.
+_CAPPED_FACTOR = 2
+# An ordinary shard has about this `gradient_scale`. With rare positives all have more, but the
+# medians include that noise already.
+MAX_COMMON_SCALE = 1.3
 # The median average must have several positive rows, or it does not predict the length of the rest.
 MIN_POSITIVE_COUNT = 16
 # One weighted row may outweigh all positive rows in a typical worker's average by this factor.
@@ -31,12 +39,15 @@ class ShardProfile(NamedTuple):
     """Has the fields of `Member`. `label_deviation` is relative to `JobProfile.positive_rate`.
 
     Attributes:
-        capped_fraction: The part of that deviation which counts across the zero-label gradient.
+        radius_scale: The `gradient_scale` with the ceiling for the median length.
+        capped_fraction: The part of its label allowance across the zero-label gradient that
+            remains in a trained model.
     """
 
     label_deviation: float
     residual_deviation: float
     gradient_scale: float
+    radius_scale: float
     capped_fraction: float
 
 
@@ -48,7 +59,7 @@ class JobProfile(NamedTuple):
         row_weight: The median one.
         max_surplus_fraction: The largest sum of the label deviations of `f` workers, as a fraction
             of the positive labels that the others would have at `positive_rate`.
-        capped_indexes: The workers whose `gradient_scale` a ceiling has lowered.
+        capped_indexes: The workers whose statistics are far above a ceiling.
     """
 
     positive_rate: float
@@ -72,29 +83,42 @@ def compute_job_profile(membership: Membership, provisioned_rate: float) -> JobP
     row_weight = statistics.median_low(member.row_weight for member in known.values())
     # A light worker has the limits of the weight 1, which cover that much more of its scale.
     scales = {i: max(min_scale, m.gradient_scale * min(weights[i], 1)) for i, m in members.items()}
-    other_count = max(len(known) - count, 0)
-    max_scale = _find_cap(scales.values(), count, _MAX_SCALE_FRACTION * other_count * min_scale)
-    max_scale = max(max_scale, min_scale)
+    other_count = len(known) - count
+    max_radius_scale, max_scale = (
+        max(_find_cap(scales.values(), count, ceiling * other_count * min_scale), min_scale)
+        for ceiling in (_MAX_RADIUS_SCALE, _MAX_GRADIENT_SCALE)
+    )
     deviations = {
         index: member.label_deviation - weights[index] * shift * (index in known)
         for index, member in members.items()
     }
     largest = sorted(known, key=lambda index: -deviations[index])[:count]
-    surpluses = [max(deviations[index], 0) for index in largest]
-    surplus = math.fsum(surpluses)
-    other_weight = total_weight - math.fsum(weights[index] for index in largest)
-    max_surplus = _find_cap(surpluses, count, _MAX_ORTHOGONAL_FRACTION * rate * other_weight)
+    surplus = math.fsum(max(deviations[index], 0) for index in largest)
+    other_labels = rate * (total_weight - math.fsum(weights[index] for index in largest))
+    lengths = {
+        index: abs(deviations[index]) * _compute_trained_scale(min(scale, max_scale))
+        for index, scale in scales.items()
+    }
+    max_length = _find_cap(
+        lengths.values(), count, _MAX_ORTHOGONAL_DEVIATION * max(other_labels, 0)
+    )
     shards = {
         index: ShardProfile(
             deviations[index],
             member.residual_deviation,
             min(scales[index], max_scale),
-            max_surplus / deviations[index] if deviations[index] > max_surplus else 1.0,
+            min(scales[index], max_radius_scale),
+            max_length / lengths[index] if lengths[index] > max_length else 1.0,
         )
         for index, member in members.items()
     }
-    fraction = min(surplus / (rate * other_weight), 1.0) if rate * other_weight > 0 else 0.0
-    capped_indexes = tuple(index for index in sorted(members) if scales[index] > max_scale)
+    capped_indexes = tuple(
+        index
+        for index in sorted(members)
+        if scales[index] > _CAPPED_FACTOR * max_radius_scale
+        or lengths[index] > _CAPPED_FACTOR * max_length
+    )
+    fraction = min(surplus / other_labels, 1.0) if other_labels > 0 else 0.0
     return JobProfile(rate, row_weight, fraction, shards, capped_indexes)
 
 
@@ -135,6 +159,11 @@ def list_capped_workers(membership: Membership, settings: ProtocolSettings) -> l
         if index in profile.capped_indexes or member.max_row_weight > max_row_weight
         if membership.get_allowance(index, settings.influence.allowances) == 1
     ]
+
+
+def _compute_trained_scale(scale: float) -> float:
+    """Return the factor by which the clip multiplies a label deviation after the first rounds."""
+    return math.sqrt(max(scale * scale - MAX_COMMON_SCALE * MAX_COMMON_SCALE, 1))
 
 
 def _find_cap(values: Collection[float], count: int, max_sum: float) -> float:

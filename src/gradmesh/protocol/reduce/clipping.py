@@ -20,6 +20,7 @@ from msgspec.structs import replace
 from gradmesh.kernels.folds import Doubles
 from gradmesh.protocol.consensus.roster import Roster
 from gradmesh.protocol.consensus.shard_profiles import (
+    MAX_COMMON_SCALE,
     MIN_POSITIVE_COUNT,
     compute_max_row_weight,
     compute_min_push_weight,
@@ -57,9 +58,6 @@ EARLY_ROUND_COUNT, _TRAINED_ORTHOGONAL_FACTOR = 28, 0.8
 # A shard with the job's label rate can have other frauds than the job, or a hotspot's features.
 # So every shard counts as deviating by this fraction of that rate.
 _MIN_DEVIATION = 0.5
-# An ordinary shard has about this `gradient_scale`. With rare positives all have more, but the
-# medians include that noise already, so it does not multiply the floor.
-_MAX_COMMON_SCALE = 1.3
 # Every shard gets the floor, so a larger one would let any attacker exceed `influence.limit`.
 _PARALLEL_FLOOR_FACTOR = 1.25
 # Only this fraction of a large `gradient_scale` multiplies the limit on growth. With all of it, an
@@ -151,7 +149,7 @@ def compute_clip(
     update, measured, decayed = _measure_inputs(
         inputs, expected.weights, votes, job_medians, context
     )
-    relative_scales = expected.scales / expected.scales.min()
+    relative_scales = expected.radius_scales / expected.radius_scales.min()
     limits, rate = settings.influence.limit * relative_scales, compute_positive_rate(context)
     medians = _compute_worker_medians(inputs, measured, expected, votes, update.losses)
     reports = [job_medians or item.medians for item in inputs]
@@ -242,7 +240,7 @@ def _compute_worker_medians(
     losses: Doubles,
 ) -> WorkerMedians:
     energies, (_, unexplained) = measured.median_energies, _split_norms(measured, expected)
-    norms = unexplained / (expected.weights * expected.scales.min())
+    norms = unexplained / (expected.weights * expected.radius_scales.min())
     growths = np.abs(measured.growths) / expected.weights
     for index, item in enumerate(inputs):
         if report := item.medians:
@@ -269,12 +267,12 @@ def _score_norms(
     rate, spreads = compute_positive_rate(context), _ORTHOGONAL_FACTOR * expected.spreads
     if context.plan.position >= EARLY_ROUND_COUNT:
         unscaled = np.maximum(expected.surpluses, expected.deficits)
-        excesses = np.square(expected.spreads) - np.square(_MAX_COMMON_SCALE * unscaled)
+        excesses = np.square(expected.spreads) - np.square(MAX_COMMON_SCALE * unscaled)
         trained = np.sqrt(np.maximum(excesses, np.square(unscaled)))
         spreads = np.minimum(
             spreads, _TRAINED_ORTHOGONAL_FACTOR * trained * expected.capped_fractions
         )
-    scales = expected.scales / max(1.0, expected.scales.min() / _MAX_COMMON_SCALE)
+    scales = expected.scales / max(1.0, expected.scales.min() / MAX_COMMON_SCALE)
     floors = _MIN_DEVIATION * rate * scales * np.sqrt(expected.weights)
     parallel = np.maximum(PARALLEL_FACTOR * deviations, _PARALLEL_FLOOR_FACTOR * floors)
     orthogonal = np.maximum(spreads, _ORTHOGONAL_FACTOR * floors)
@@ -385,6 +383,6 @@ def _predict_norms(
     predictions = norms * np.maximum(ratios, np.sqrt(np.minimum(ratios / remainders, 1)))
     for column, report in zip(predictions.T, reports, strict=True):
         if report:
-            norm = expected.scales.min() * _compute_worker_norm(measured.norm, report)
+            norm = expected.radius_scales.min() * _compute_worker_norm(measured.norm, report)
             column.clip(norm * np.sqrt(sizes), norm * sizes, out=column)
     return compute_medians(predictions, votes)

@@ -38,6 +38,7 @@ class Expectations(NamedTuple):
     worker_weights: Doubles
     row_weights: Doubles
     scales: Doubles
+    radius_scales: Doubles
     allowances: Doubles
     capped_fractions: Doubles
     surpluses: Doubles
@@ -136,6 +137,7 @@ def _compute_expectation(
         max(weights) * math.sqrt(len(weights)),
         max((roster.members[index].max_row_weight for index in indexes), default=1.0),
         _compute_rms(scales, weights),
+        _compute_rms([shard.radius_scale for shard in shards], weights),
         _compute_rms(allowances, weights),
         capped_length / length if length else 1.0,
         math.fsum(map(max, ranges)),
