@@ -1,14 +1,21 @@
 """A hotspot's allowance follows the workers' labels, and not the scores that it can raise."""
 
+import dataclasses
 from types import SimpleNamespace
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from gradmesh.protocol import Gradient, Member, Membership, ProtocolSettings, Site
 from gradmesh.protocol.reduce.blocks import decode_mean, encode_vector
-from gradmesh.protocol.reduce.calibration import create_calibration, merge_calibrations
+from gradmesh.protocol.reduce.calibration import (
+    create_calibration,
+    limit_label_unit,
+    merge_calibrations,
+)
 from gradmesh.protocol.reduce.clipping import ClipInput, compute_clip
+from gradmesh.protocol.wire.medians import WorkerMedians
 from gradmesh.protocol.wire.vectors import Vector
 from tests.protocol.parents import create_context
 
@@ -88,3 +95,21 @@ def test_a_hotspot_cannot_lengthen_the_calibration_without_end():
         previous = decode_mean(Vector(calibration.share, calibration.shift), 1, SIZE, np.float32)
         assert np.linalg.norm(previous) < 2 * score
         calibration = calibrate_job(job, score, rates, calibration, -1000 * previous)
+
+
+@pytest.mark.parametrize(("loss", "expected_growth"), [(0.009, 4), (0.0105, 4), (0.012, 1.25)])
+def test_longer_gradients_lengthen_the_allowance_only_while_the_loss_is_low(loss, expected_growth):
+    job, rates = create_job(0.05)
+    score = rates.mean()
+
+    def log_calibration(previous, gradient_factor, median_loss):
+        context = create_context(*job, calibration=previous)
+        context = dataclasses.replace(context, plan=dataclasses.replace(context.plan, position=60))
+        vector = encode_vector(gradient_factor * score * ROW, 16)
+        calibration = replace(calibrate_job(job, score, rates), share=vector.share)
+        return limit_label_unit(calibration, WorkerMedians((), 0.0, 0.0, median_loss), context)
+
+    first = log_calibration(calibrate_job(job, score, rates), 1, 0.01)
+    last = log_calibration(log_calibration(first, 2, loss), 4, loss)
+    before, after = (find_max_rate(job, item, score, rates) - score for item in (first, last))
+    assert after / before == pytest.approx(expected_growth, rel=0.05)

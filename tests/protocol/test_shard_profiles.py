@@ -18,15 +18,22 @@ def create_membership(members, amendments=()):
 
 @pytest.mark.parametrize("worker_count", [20, 39, 60, 900])
 @pytest.mark.parametrize("seed", range(5))
-def test_the_limits_of_all_attackers_add_up_to_half_of_the_other_workers(worker_count, seed):
-    scales = 1 + np.random.default_rng(seed).pareto(0.5 + seed, worker_count)
-    members = [Member(i, "a", gradient_scale=scale) for i, scale in enumerate(scales.tolist())]
-    profile, count = compute_job_profile(create_membership(members), RATE), worker_count // 20
-    capped = np.array([shard.gradient_scale for shard in profile.shards.values()])
-    total = InfluenceConfig().limit * np.sort(capped)[-count:].sum() / scales.min()
-    assert total <= (worker_count - count) / 2 + 1e-9
-    assert profile.capped_indexes == tuple(np.flatnonzero(capped < scales))
-    assert not profile.capped_indexes or total == pytest.approx((worker_count - count) / 2)
+def test_the_limits_of_all_attackers_have_a_ceiling_whatever_their_statistics(worker_count, seed):
+    generator, count = np.random.default_rng(seed), worker_count // 20
+    scales, rates = (generator.pareto(0.5 + seed, worker_count) for _ in range(2))
+    scales, rates = 1 + scales, RATE * rates / rates.mean()
+    members = [
+        Member(index, "a", gradient_scale=scale, label_deviation=rate - RATE)
+        for index, (scale, rate) in enumerate(zip(scales.tolist(), rates.tolist(), strict=True))
+    ]
+    shards = compute_job_profile(create_membership(members), RATE).shards.values()
+    radii = [InfluenceConfig().limit * shard.radius_scale / scales.min() for shard in shards]
+    deviations = [abs(shard.label_deviation) * shard.capped_fraction / RATE for shard in shards]
+    for values, ceiling in ((radii, 0.3), (deviations, 0.45)):
+        assert sum(sorted(values)[-count:]) <= ceiling * (worker_count - count) + 1e-9
+    assert sorted(shard.radius_scale for shard in shards)[count] == pytest.approx(
+        min(np.sort(scales)[count], max(shard.radius_scale for shard in shards))
+    )
 
 
 def test_a_light_worker_gets_no_wider_limit_for_its_few_rows():

@@ -32,11 +32,16 @@ from gradmesh.protocol.reduce.clipping import (
     create_clip_input,
 )
 from gradmesh.protocol.reduce.context import RoundContext
-from gradmesh.protocol.reduce.expectations import get_job_profile
+from gradmesh.protocol.reduce.expectations import (
+    compute_positive_rate,
+    estimate_predicted_rate,
+    get_job_profile,
+)
 from gradmesh.protocol.reduce.fold_layout import FoldLayout, get_fold_layout
 from gradmesh.protocol.reduce.folding import Fold, fold_vectors
 from gradmesh.protocol.reduce.metric import compute_medians
 from gradmesh.protocol.wire.learning import Gradient
+from gradmesh.protocol.wire.medians import MAX_MEDIAN, WorkerMedians
 from gradmesh.protocol.wire.pushes import Push
 from gradmesh.protocol.wire.settings import MAX_GRADIENT_VALUE, TrackingConfig
 from gradmesh.protocol.wire.signatures import compute_digest
@@ -54,6 +59,9 @@ _MIN_RATE_FRACTION = 0.05
 # A label allowance is a multiple of the previous calibration. With this limit, 5% of the workers
 # add at most 0.6 of that to the next one, so they cannot lengthen it without end.
 _MAX_DEVIATION_RATIO = 8
+# A median loss counts as having risen by this multiple of the label rate, which is about 0.05 of a
+# constant score's loss. The gradient of one label then stays within this factor of its last length.
+_LOSS_TOLERANCE, _UNIT_MARGIN = 0.3, 1.25
 
 
 def needs_calibration(context: RoundContext) -> bool:
@@ -173,6 +181,28 @@ def remove_sampling_error(
         gradient -= change * min(1.0, squared_error / squared_distance)
     vector = encode_vector(gradient, _FOLD_BITS)
     return msgspec.structs.replace(calibration, share=vector.share, shift=vector.shift)
+
+
+def limit_label_unit(
+    calibration: Calibration, medians: WorkerMedians | None, context: RoundContext
+) -> Calibration:
+    """Let the gradient of one label grow only while the typical worker's loss is near its lowest.
+
+    An attack can make a network more sensitive to its parameters. That lengthens all gradients, and
+    would lengthen the attacker's label allowance. journal/ceilings-of-the-clip.md
+    """
+    previous, settings = context.clip_state.calibration, context.settings
+    if context.plan.position < EARLY_ROUND_COUNT or not (previous and settings.positive_rate):
+        return calibration
+    state = msgspec.structs.replace(context.clip_state, calibration=calibration)
+    context = replace(context, clip_state=state)
+    min_loss, max_unit = previous.min_loss, previous.max_unit
+    tolerance = _LOSS_TOLERANCE * settings.loss_scale * compute_positive_rate(context)
+    if medians and medians.loss < (min_loss + tolerance if min_loss else MAX_MEDIAN):
+        length = math.sqrt(sum_squares(_decode_gradient(calibration, get_fold_layout(context))))
+        min_loss = min(min_loss or math.inf, medians.loss)
+        max_unit = _UNIT_MARGIN * length / estimate_predicted_rate(context)
+    return msgspec.structs.replace(calibration, min_loss=min_loss, max_unit=max_unit)
 
 
 def _create_input(push: Push, calibration: Calibration, layout: FoldLayout) -> ClipInput:

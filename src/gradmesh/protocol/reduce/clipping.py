@@ -111,6 +111,7 @@ class _Measurements(NamedTuple):
         growths: Each input's negated dot product with the model.
         lengths: The Euclidean norm of each input's push alone.
         unit: The norm of the gradient that a label deviation of 1 causes.
+        deviation_unit: The same, within `Calibration.max_unit`.
         median_energies: Those of a worker in each band.
     """
 
@@ -119,6 +120,7 @@ class _Measurements(NamedTuple):
     growths: Doubles
     lengths: Doubles
     unit: float
+    deviation_unit: float
     norm: Norm
     median_energies: Doubles
 
@@ -228,7 +230,7 @@ def _split_norms(measured: _Measurements, expected: Expectations) -> tuple[Doubl
     """Return the label deviation in each input's direction, and the length that exceeds it."""
     parallel = measured.parallel
     deviations = (parallel < 0) * expected.surpluses + (parallel > 0) * expected.deficits
-    excesses = np.abs(parallel) - PARALLEL_FACTOR * measured.unit * deviations
+    excesses = np.abs(parallel) - PARALLEL_FACTOR * measured.deviation_unit * deviations
     return deviations, _add_squares(measured.orthogonal, np.maximum(excesses, 0))
 
 
@@ -274,11 +276,12 @@ def _score_norms(
         )
     scales = expected.scales / max(1.0, expected.scales.min() / MAX_COMMON_SCALE)
     floors = _MIN_DEVIATION * rate * scales * np.sqrt(expected.weights)
-    parallel = np.maximum(PARALLEL_FACTOR * deviations, _PARALLEL_FLOOR_FACTOR * floors)
-    orthogonal = np.maximum(spreads, _ORTHOGONAL_FACTOR * floors)
+    floors, unit = floors * measured.unit, measured.deviation_unit
+    parallel = np.maximum(PARALLEL_FACTOR * unit * deviations, _PARALLEL_FLOOR_FACTOR * floors)
+    orthogonal = np.maximum(unit * spreads, _ORTHOGONAL_FACTOR * floors)
     return _add_squares(
-        measured.parallel / _add_squares(radii, measured.unit * parallel),
-        measured.orthogonal / _add_squares(radii, measured.unit * orthogonal),
+        measured.parallel / _add_squares(radii, parallel),
+        measured.orthogonal / _add_squares(radii, orthogonal),
     )
 
 
@@ -347,7 +350,17 @@ def _measure_inputs(
     length = norm.compute_length(energies[-1])
     parallel = norm.add_bands(cross_products) * (1 / length if length else 0.0)
     orthogonal = np.sqrt(np.maximum(norm.add_bands(energies) - parallel * parallel, 0))
-    shared = lengths, length / (estimate_predicted_rate(context) or 1.0), norm, median_energies
+    predicted_rate, fraction = estimate_predicted_rate(context) or 1.0, 1.0
+    if calibration and calibration.max_unit and length:
+        euclidean_unit = math.sqrt(math.fsum(energies[-1].tolist())) / predicted_rate
+        fraction = min(1.0, calibration.max_unit / euclidean_unit)
+    shared = (
+        lengths,
+        length / predicted_rate,
+        fraction * length / predicted_rate,
+        norm,
+        median_energies,
+    )
     whole, decayed = (
         _Measurements(parallel[part], orthogonal[part], rows.growths[part], *shared)
         for part in (slice(count), slice(count, 2 * count))

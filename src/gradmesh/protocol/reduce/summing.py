@@ -20,6 +20,7 @@ from gradmesh.protocol.reduce.addition import INVERSE_DENOMINATOR, add_vectors
 from gradmesh.protocol.reduce.blocks import check_vector, sketch_vector
 from gradmesh.protocol.reduce.calibration import (
     check_calibration,
+    limit_label_unit,
     merge_calibrations,
     needs_calibration,
     remove_sampling_error,
@@ -128,7 +129,7 @@ def compute_total(pushes: Sequence[Push], context: RoundContext) -> RoundTotal:
     if vector and vector.calibration:
         weight = math.fsum(push.weights.values())
         calibration = remove_sampling_error(vector.calibration, weight, context)
-        vector = replace(vector, calibration=calibration)
+        vector = replace(vector, calibration=limit_label_unit(calibration, push.medians, context))
     summary, checksums = b"", []
     if context.roster.is_defended:
         position = (

@@ -41,6 +41,8 @@ class Calibration(Struct, frozen=True, array_like=True, omit_defaults=True):
         medians: Those of their zero-label gradients, in an aggregator's sum.
         predicted_rate: The median of their `Gradient.predicted_rate`.
         rate_factor: The median ratio of their present label rates to those of their statistics.
+        min_loss: In an entry, the lowest median training loss at a calibration, or 0.
+        max_unit: In an entry, the ceiling on the gradient of one positive label, or 0.
     """
 
     weight: Quantity
@@ -50,6 +52,8 @@ class Calibration(Struct, frozen=True, array_like=True, omit_defaults=True):
     medians: WorkerMedians | None
     predicted_rate: Annotated[float, Meta(ge=0, le=1)] = 0.0
     rate_factor: Annotated[float, Meta(ge=1 / MAX_RATE_FACTOR, le=MAX_RATE_FACTOR)] = 1.0
+    min_loss: Annotated[float, Meta(ge=0)] = 0.0
+    max_unit: Annotated[float, Meta(ge=0)] = 0.0
 
 
 class Rows(Struct, frozen=True, array_like=True, dict=True):
