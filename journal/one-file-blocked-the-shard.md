@@ -17,6 +17,7 @@ The class is a file that passes the scanner and fails the sampler. So an error o
 An accepted file that was overwritten by an invalid one blocked all changes on purpose, and made a restart exit with 2, so that its rows could not be lost.
 But a service does not restart after that code, so a crash during a copy removed the whole worker. Now the running worker keeps the loaded rows and takes other changes.
 A restart trains on the other files. Both report the file, and `status` fails. A file that keeps changing delays others for 10 scans, whatever its format.
+So does a file with an I/O error, or an invalid compressed one, that may have the rows of a deleted file. An I/O error at a start still exits with 1, because it may pass.
 
 After an invalid file, a start validated all newer files, which can be terabytes, and in segments on the training thread. It now stops after 256 MiB of valid ones.
 

@@ -161,3 +161,20 @@ def test_io_error_in_a_compacted_file_loses_no_rows(tmp_path, monkeypatch):
     with pytest.raises(InputError) as error:
         worker.restart_shard()
     assert error.value.exit_code == 1
+
+
+def test_lasting_io_error_in_one_file_does_not_stop_a_rolling_shard(tmp_path, monkeypatch):
+    def open_or_fail(file, open_file=csv_files.open_decompressed):
+        if file.name == "bad.csv":
+            raise OSError(errno.EIO, "")
+        return open_file(file)
+
+    worker = Worker(tmp_path)
+    worker.restart_shard()
+    (worker.path / "archive.csv").unlink()
+    for name in ("bad.csv", "new.csv"):
+        worker.append_bytes(name, HEADER + format_rows(10, 20))
+    monkeypatch.setattr(csv_files, "open_decompressed", open_or_fail)
+    assert worker.read_rows(scan_count=10) == list(range(10))
+    assert worker.read_rows(scan_count=3) == list(range(10, 20))
+    assert "bad.csv: Input/output error" in worker.shard.rejected_files[0]

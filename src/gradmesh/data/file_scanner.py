@@ -35,13 +35,11 @@ from gradmesh.data.tables.snapshot import TableEntry
 from gradmesh.data.time_window import list_sources_since
 from gradmesh.errors import GradmeshError, InputError, ReadError, is_io_error
 
-# A file that is being rewritten delays other changes for this many scans.
+# A file that may become the replacement of accepted rows delays other changes for this many scans.
 _MAX_REWRITE_SCAN_COUNT = 10
 # After an invalid file, `drop_invalid_files` validates this many bytes of valid files.
 _MAX_SEARCHED_BYTES = 256 << 20
-_DELAY_CONSEQUENCE = (
-    "other changes to the shard take effect once it is valid and unchanged, or deleted"
-)
+_DELAY_CONSEQUENCE = f"other changes wait for it, for up to {_MAX_REWRITE_SCAN_COUNT} scans"
 
 
 class FileScanner:
@@ -77,6 +75,8 @@ class FileScanner:
         self._identities: dict[FileVersion, FileIdentity] = {}
         # By file name: the number of consecutive scans that found a rewrite still changing.
         self._rewrite_scan_counts: dict[str, int] = {}
+        # The number of consecutive scans that found no usable replacement of removed files.
+        self._removal_scan_count = 0
 
     def update_window(self, config: DataConfig | None, start: float) -> None:
         """Validate the rows from the time `start` on, with the label delay of `config`."""
@@ -176,20 +176,18 @@ class FileScanner:
             elif self._rewrite_scan_counts.get(version.name, 0) > _MAX_REWRITE_SCAN_COUNT:
                 files[old] = replace(file, byte_count=old.size, is_overwritten=True)
             else:
-                raise InputError(
-                    f"{file}: the file is being overwritten; other changes to the shard wait for "
-                    f"it, for up to {_MAX_REWRITE_SCAN_COUNT} scans"
-                )
+                raise InputError(f"{file}: the file is being overwritten; {_DELAY_CONSEQUENCE}")
         missing = {old: identities[old] for old in accepted_files - files.keys()}
-        for error in map(self._verdicts.get, skipped) if missing else ():
-            # A compaction or rotation may have moved the missing rows into that file.
-            if is_io_error(error):
-                raise InputError(f"{error}; {_DELAY_CONSEQUENCE}")
-        for old, version in self._keep_rotated_rows(files, missing, added, skipped):
-            raise InputError(
-                f"{skipped[version]}: the file has the rows of {old.name}, and is invalid or "
-                f"still changing; {_DELAY_CONSEQUENCE}"
-            )
+        # A compaction or rotation may have moved the missing rows into a file that is unusable.
+        problems = [str(e) for e in map(self._verdicts.get, skipped) if missing and is_io_error(e)]
+        problems += (
+            f"{skipped[version]}: the file has the rows of {old.name}, and is invalid or still "
+            "changing"
+            for old, version in self._keep_rotated_rows(files, missing, added, skipped)
+        )
+        self._removal_scan_count = self._removal_scan_count + 1 if problems else 0
+        if problems and self._removal_scan_count <= _MAX_REWRITE_SCAN_COUNT:
+            raise InputError(f"{problems[0]}; {_DELAY_CONSEQUENCE}")
         return files
 
     def get_tail_digests(self) -> TailDigests:
