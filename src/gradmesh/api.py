@@ -25,7 +25,7 @@ from gradmesh.client import (
 from gradmesh.client.html_report import page
 from gradmesh.data import reader, synthetic
 from gradmesh.launcher import train
-from gradmesh.provisioning import preflight, provision, statistics_file
+from gradmesh.provisioning import factory_path, preflight, provision, statistics_file
 from gradmesh.provisioning.tree_layout import TreeLayout
 from gradmesh.simulation import job_simulation as simulation
 from gradmesh.training import evaluation, model_file, onnx_file, scoring
@@ -47,6 +47,7 @@ def _accept_strings(function: Callable[..., Result]) -> Callable[..., Result]:
                 bound.arguments[name] = [Path(item) for item in values]
             elif annotation in (Path, Path | None) and value is not None:
                 bound.arguments[name] = Path(value)
+        factory_path.prefer_working_directory(bound.arguments.get("trusted_factory"))
         return function(*bound.args, **bound.kwargs)
 
     return call_with_paths

@@ -1,5 +1,6 @@
 """`TorchTrainer`, against plain PyTorch and the NumPy trainer."""
 
+import copy
 import random
 from dataclasses import replace
 
@@ -152,7 +153,8 @@ def test_gradient_with_dropout_depends_only_on_the_task(device):
     np.testing.assert_allclose(repeated, first, atol=0 if device == "cpu" else 1e-6)
     assert np.isnan(invalid).any() and np.abs(other - first).max() > 1e-3
     tensors = trainer.layout.split_vector(first)
-    assert not tensors["frozen.weight"].any() and not tensors["unused"].any()
+    assert not tensors["frozen.weight"].any()
+    assert np.array_equal(tensors["unused"], 0.1 * trainer.layout.split_vector(model)["unused"])
     assert tensors["input_scale"] == pytest.approx(-0.875 * np.square(BATCH.numeric).mean())
 
 
@@ -275,3 +277,20 @@ def test_state_of_another_optimizer_is_refused():
 
     with pytest.raises(InputError, match=r"Adam.*SGD"):
         create_replica(optim.SGD).load_state(create_replica(optim.Adam).save_state())
+
+
+@pytest.mark.parametrize("is_submodule", [False, True])
+def test_a_module_that_every_call_returns_is_copied(is_submodule):
+    def create_module():
+        module = Logistic()
+        module.numeric = shared.numeric
+        return module if is_submodule else shared
+
+    shared = Logistic()
+    trainer = TorchTrainer(ModelConfig(), create_module)
+    initial = trainer.create_parameters(0)
+    trainer.predict(np.ones_like(initial), BATCH)
+    assert np.array_equal(trainer.create_parameters(0), initial)
+    separate = TorchTrainer(ModelConfig(), lambda: copy.deepcopy(create_module()))
+    expected = run_rounds(separate, SOURCES, CONFIG)
+    assert np.array_equal(run_rounds(trainer, SOURCES, CONFIG), expected)

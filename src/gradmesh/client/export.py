@@ -44,8 +44,9 @@ from gradmesh.provisioning.kit import (
 from gradmesh.provisioning.manifest import Manifest
 from gradmesh.storage.segments import CorruptLogError
 from gradmesh.training.model_file import save_tensors
-from gradmesh.training.moving_average import AveragingLearner, get_average
+from gradmesh.training.moving_average import AveragingLearner, get_average, select_average
 from gradmesh.training.onnx_file import is_onnx_path
+from gradmesh.training.trainer import Trainer
 from gradmesh.worker.job_worker import (
     add_missing_tensors,
     create_checked_trainer,
@@ -115,9 +116,10 @@ def export_model(path: Path, output_path: Path, worker_index: int | None = None)
         # A replay of the later entries can need a program's optimizer, or the worker's rows.
         with suppress(_MissingRowsError):
             if manifest.job.model.kind != "external":
-                trained = _compute_model(store, state, manifest, membership)
+                trainer = create_checked_trainer(manifest)
+                trained = _compute_model(store, state, manifest, membership, trainer)
                 _check_audit(trained, output_path)
-                save_trained_model(output_path, manifest, trained)
+                save_trained_model(output_path, manifest, trained, trainer)
                 return trained
         if (checkpoint := _read_newest_checkpoint(store, state)) is None:
             raise GradmeshError(
@@ -142,17 +144,17 @@ def export_model(path: Path, output_path: Path, worker_index: int | None = None)
 
 
 def _compute_model(
-    store: Store, state: StoredState, manifest: Manifest, membership: Membership
+    store: Store, state: StoredState, manifest: Manifest, membership: Membership, trainer: Trainer
 ) -> TrainedModel:
     if (model := read_final_model(store, state)) is not None:
         return describe_model(model, state.committed, membership)
-    trainer = create_checked_trainer(manifest)
     manifest = add_missing_tensors(manifest, trainer)
     learner = create_worker_learner(manifest, trainer, _NoRows(), 0, has_shard=False)
     replay_log(store, state, learner, state.committed.entry.index)
     trained = describe_model(learner.get_parameters(), state.committed, membership)
     if isinstance(learner, AveragingLearner) and state.committed.plan.needs_gradients:
-        return replace(trained, model=learner.average, is_averaged=True)
+        average = learner.select_average(trainer)
+        return trained if average is None else replace(trained, model=average, is_averaged=True)
     return trained
 
 
@@ -189,24 +191,30 @@ def _export_checkpoint(
     is_job_finished: bool,
 ) -> TrainedModel:
     state, learner_state = decode_job_state(checkpoint.job_state), checkpoint.learner_state
-    is_averaged = manifest.job.training.is_continuous and not state.ledger.has_result
-    model = get_average(learner_state) if is_averaged else learner_state.parameters
+    trainer = None if manifest.job.model.kind == "external" else create_checked_trainer(manifest)
+    if trainer is None:
+        layout, buffer_names = _read_module_layout(learner_state)
+    else:
+        layout, buffer_names = trainer.layout, getattr(trainer, "buffer_names", [])
+    average, model = None, learner_state.parameters
+    if manifest.job.training.is_continuous and not state.ledger.has_result:
+        average = select_average(get_average(learner_state), model, layout, buffer_names)
+    model = model if average is None else average
     trained = replace(
         describe_model(model, state, membership),
         is_finished=state.ledger.has_result and is_job_finished,
-        is_averaged=is_averaged,
+        is_averaged=average is not None,
     )
     _check_audit(trained, output_path)
-    if manifest.job.model.kind != "external":
-        save_trained_model(output_path, manifest, trained)
+    if trainer is not None:
+        save_trained_model(output_path, manifest, trained, trainer)
     elif is_onnx_path(output_path):
         raise InputError(
             f"{output_path}: ONNX needs the module's code, which only your program has; export a "
             ".safetensors file, load it into the module, and call torch.onnx.export"
         )
     else:
-        tensors = _read_module_layout(learner_state).split_vector(model)
-        save_tensors(output_path, tensors, encode_metadata(manifest, trained))
+        save_tensors(output_path, layout.split_vector(model), encode_metadata(manifest, trained))
     return trained
 
 
@@ -219,15 +227,20 @@ def _check_audit(trained: TrainedModel, output_path: Path) -> None:
         )
 
 
-def _read_module_layout(state: LearnerState) -> ParameterLayout:
-    """Decode the line of JSON that starts the state of a `Replica`, without importing PyTorch."""
+def _read_module_layout(state: LearnerState) -> tuple[ParameterLayout, list[str]]:
+    """Decode the line of JSON that starts the state of a `Replica`, without importing PyTorch.
+
+    Also return the names of the buffers. In a state of 0.6.0, any tensor may be one.
+    """
     line = re.match(rb"{.*\n", state.optimizer_parts[0])
-    if not (tensors := line and json.loads(line[0]).get("tensors")):
+    content = json.loads(line[0]) if line else {}
+    if not (tensors := content.get("tensors")):
         raise GradmeshError(
             "an earlier release wrote the job's newest checkpoint, which lacks the names of the "
             "module's tensors; run your program, and save the model there"
         )
-    return ParameterLayout(TensorSpec(name, tuple(shape)) for name, shape in tensors)
+    layout = ParameterLayout(TensorSpec(name, tuple(shape)) for name, shape in tensors)
+    return layout, content.get("buffer_names", [name for name, _ in tensors])
 
 
 def _iterate_state_directories(run: RunDirectory, worker_index: int | None) -> Iterator[Path]:

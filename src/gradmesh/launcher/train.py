@@ -15,7 +15,8 @@ from gradmesh.launcher.processes import WorkerProcesses
 from gradmesh.launcher.run_setup import open_run
 from gradmesh.launcher.worker_main import create_worker_command
 from gradmesh.provisioning.factory_path import allow_factory_import
-from gradmesh.provisioning.kit import load_kit
+from gradmesh.provisioning.kit import load_kit, read_manifest
+from gradmesh.worker.job_worker import create_checked_trainer
 from gradmesh.worker.lifecycle import ObserverFactory, create_null_observer
 from gradmesh.worker.model_output import save_trained_model
 from gradmesh.worker.stop_signals import list_stop_signals, preserve_stop_handlers
@@ -52,6 +53,8 @@ def train_job(
         open_run(job_path, run, has_faults=faults_path is not None) as job,
     ):
         allow_factory_import(job.model.factory, job_path.parent)
+        if job.model.factory:
+            create_checked_trainer(read_manifest(run.kits_directory))
         with _stop_on_signals(run):
             Launcher(processes, injector, listener or LaunchListener()).run()
         kit = load_kit(run.kits_directory)

@@ -3,6 +3,8 @@
 journal/early-stopping.md compares it with the alternatives.
 """
 
+import numpy as np
+
 from gradmesh.arrays import FloatVector
 
 
@@ -16,6 +18,11 @@ class ModelAverager:
     def step_weight(self) -> float:
         """Each step is absent from the models of the window that precede it."""
         return float(self._step_count[0])
+
+    def record_write(self, before: FloatVector, after: FloatVector) -> None:
+        """Account for a change of the model other than a step, such as a clamp."""
+        indexes = np.flatnonzero(before != after)
+        self.weighted_steps[indexes] += self.step_weight * (before[indexes] - after[indexes])
 
     def finish_step(self, parameters: FloatVector, position: int, window_rounds: int) -> None:
         self._step_count += 1

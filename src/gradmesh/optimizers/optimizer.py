@@ -89,9 +89,9 @@ class Optimizer:
         self._state = np.zeros(ends[-1] + averager_size, np.float32)
         *states, averager_state = np.split(self._state, ends[1:])
         self._states = dict(zip(self._tensors, states, strict=True))
-        self._averager = ModelAverager(averager_state) if averager_size else None
+        self.averager = ModelAverager(averager_state) if averager_size else None
         self._weighted_steps = (
-            layout.split_vector(self._averager.weighted_steps) if self._averager else {}
+            layout.split_vector(self.averager.weighted_steps) if self.averager else {}
         )
         self._row_rules = {
             name: RowAdagrad(
@@ -124,16 +124,16 @@ class Optimizer:
             )
         for name, values in updates.items():
             subtract_values(self._tensors[name], values)
-            if self._averager:
-                self._weighted_steps[name] += self._averager.step_weight * values
+            if self.averager:
+                self._weighted_steps[name] += self.averager.step_weight * values
         for name, rows in zip(self._sparse_l2, step.tables, strict=True):
             if rule := self._row_rules.get(name):
                 if self._ownership:
                     rule.suspend_penalty(self._ownership.list_absent_rows(step), self._step_count)
                 rule.apply_step(rows, self._compute_row_settings(name, step.position))
-        if self._averager:
+        if self.averager:
             window_rounds = self._config.validation_rounds
-            self._averager.finish_step(self._parameters, step.position, window_rounds)
+            self.averager.finish_step(self._parameters, step.position, window_rounds)
 
     def save_state(self) -> LearnerState:
         return LearnerState(self._parameters.copy(), self.encode_state())
@@ -249,6 +249,6 @@ class Optimizer:
         rate *= min(1.0, decay / _ROW_DECAY_FRACTION) * (2 * decay if scales.is_offset_table else 1)
         fraction = _ROW_FLOOR_FRACTION / (1 + config.lookahead_steps / config.min_local_steps)
         floor = max(fraction * scales.floor, config.epsilon)
-        weight = self._averager.step_weight if self._averager else 0.0
+        weight = self.averager.step_weight if self.averager else 0.0
         l2 = self._sparse_l2[name] * compute_penalty_factor(config, position)
         return RowSettings(self._step_count, rate, forgetting_rate, floor * floor, l2, weight)

@@ -22,6 +22,7 @@ from gradmesh.protocol import (
     TensorProfile,
     TrackingConfig,
 )
+from gradmesh.training.probe import Probe
 from gradmesh.training.validation_limits import ShardSummary, compute_loss_tolerance
 from gradmesh.transport.certificates import Authority, sign_bytes, verify_signature
 from gradmesh.transport.handshake import Hello
@@ -52,6 +53,8 @@ class Manifest(Struct, frozen=True, kw_only=True, dict=True):
         fixed_keys: The keys whose change a factory's own optimizer or scheduler would not follow.
             Manifests of 0.5.0 and earlier have None.
         mean_weight: The result of `compute_common_mean_weight`.
+        trainer_version: As for `TorchTrainer.select_version`.
+        probe: It identifies a factory's code. Manifests of 0.6.0 and earlier have none.
         gossip_job: The tables from which `job` was converted, if an earlier release signed them.
     """
 
@@ -78,6 +81,8 @@ class Manifest(Struct, frozen=True, kw_only=True, dict=True):
     row_identity: RowIdentity | None = None
     fixed_keys: tuple[str, ...] | None = None
     mean_weight: float | None = None
+    trainer_version: int = 1
+    probe: Probe | None = None
     gossip_job: dict[str, Any] | None = None
 
     @cached_property

@@ -61,8 +61,9 @@ from gradmesh.training.defaults import (
 )
 from gradmesh.training.factory import EXTERNAL_MODEL_MESSAGE, create_example_batch, create_trainer
 from gradmesh.training.model_file import load_model
+from gradmesh.training.probe import record_probe
 from gradmesh.training.regularization import resolve_l2
-from gradmesh.training.trainer import Trainer
+from gradmesh.training.trainer import TRAINER_VERSION, Trainer
 from gradmesh.training.trainer_checks import (
     check_trainer,
     check_use_of_weights,
@@ -232,7 +233,10 @@ def _plan_model(
         shard_locations=tuple(shard.location for shard in shards),
         initial_digest=b"" if parameters is None else compute_digest(parameters.tobytes()),
         model_layout=layout.compute_fingerprint(),
-        has_buffers=getattr(trainer, "has_buffers", False),
+        has_buffers=bool(getattr(trainer, "buffer_names", ())),
+        trainer_version=TRAINER_VERSION,
+        # The checks have run `trainer`, which can change a module's integer buffers.
+        probe=record_probe(create_trainer(model, encoding), encoding) if model.factory else None,
         mean_weight=compute_common_mean_weight(shards, job.data),
         row_identity=detect_row_identity(shards, job.data, encoding),
     )

@@ -17,6 +17,7 @@ from gradmesh.kernels.vectors import compute_magnitude
 from gradmesh.training.config import ModelConfig
 from gradmesh.training.factory import create_trainer
 from gradmesh.training.output_file import open_output_file
+from gradmesh.training.probe import Probe, compute_probe
 from gradmesh.training.trainer import Trainer
 
 FORMAT_VERSION = "1"
@@ -27,6 +28,7 @@ _VERSION_KEY = _KEY_PREFIX + "format_version"
 _MODEL_KEY = _KEY_PREFIX + "model"
 _ENCODING_KEY = _KEY_PREFIX + "encoding"
 _CHECKSUM_KEY = _KEY_PREFIX + "checksum"
+_PROBE_KEY = _KEY_PREFIX + "probe"
 _REMEDY = "Name a file that `gradmesh train` or `gradmesh export` wrote, or export it again."
 
 
@@ -49,6 +51,7 @@ def save_model(
     encoding: FeatureEncoding,
     metadata: dict[str, str] | None = None,
     trainer: Trainer | None = None,
+    probe: Probe | None = None,
 ) -> None:
     """Write the model as float32, atomically and durably. `model_config` must be trusted.
 
@@ -77,6 +80,8 @@ def save_model(
         _MODEL_KEY: msgspec.json.encode(model_fields).decode(),
         _ENCODING_KEY: msgspec.json.encode(encoding).decode(),
     }
+    if probe:
+        header[_PROBE_KEY] = msgspec.json.encode(probe).decode()
     header[_CHECKSUM_KEY] = _compute_checksum(header, parameters)
     save_tensors(path, layout.split_vector(parameters), header)
 
@@ -120,6 +125,7 @@ def load_model(
             tensors = {name: file.get_tensor(name) for name in names}
         model_config = msgspec.json.decode(header[_MODEL_KEY], type=ModelConfig)
         encoding = msgspec.json.decode(header[_ENCODING_KEY], type=FeatureEncoding)
+        probe: Probe | None = msgspec.json.decode(header.get(_PROBE_KEY, "null"), type=Probe | None)
     except (OSError, KeyError, safetensors.SafetensorError, ValueError) as error:
         raise InputError(f"{path}: cannot read the model: {error}. {_REMEDY}") from error
     if model_config.factory not in (None, trusted_factory):
@@ -132,6 +138,11 @@ def load_model(
     parameters = _join_tensors(path, tensors, trainer)
     if header.get(_CHECKSUM_KEY) != _compute_checksum(header, parameters):
         raise InputError(f"{path}: the checksum differs, so the model is corrupt. {_REMEDY}")
+    if probe and not probe.has_equal_scores(compute_probe(trainer, encoding)):
+        raise InputError(
+            f"{path}: the factory {model_config.factory!r} computes other scores than the code "
+            "that the file was trained with. Restore that code, or run from its directory."
+        )
     metadata = {key: value for key, value in header.items() if not key.startswith(_KEY_PREFIX)}
     return SavedModel(trainer, parameters, model_config, encoding, metadata, header[_CHECKSUM_KEY])
 

@@ -5,11 +5,13 @@ It stands in for the decay of the learning rate, and has no effect on training. 
 the spans and the intervals.
 """
 
+from collections.abc import Collection
 from dataclasses import replace
 
 import numpy as np
 
 from gradmesh.arrays import FloatVector, view_bytes
+from gradmesh.layout import ParameterLayout
 from gradmesh.optimizers.config import TrainingConfig
 from gradmesh.protocol import (
     Gradient,
@@ -20,17 +22,37 @@ from gradmesh.protocol import (
     compute_average_span,
     override_table,
 )
+from gradmesh.training.trainer import Trainer
 from gradmesh.training.wrapper import LearnerWrapper
 
 # Consecutive models are nearly equal, and an update is a pass over all rows of every table.
 _INTERVAL_ROUNDS = 8
 _CHUNK_SIZE = 2**16
+# The averages of these fit the averaged weights better than their latest values do.
+_STATISTIC_SUFFIXES = ("running_mean", "running_var")
 
 
 def get_average(state: LearnerState) -> FloatVector:
     """`state` is that of a checkpoint of an `AveragingLearner`."""
     (data,) = state.optimizer_parts
     return np.frombuffer(data, state.parameters.dtype, offset=len(data) - state.parameters.nbytes)
+
+
+def select_average(
+    average: FloatVector, model: FloatVector, layout: ParameterLayout, buffer_names: Collection[str]
+) -> FloatVector | None:
+    """Return `average` with the buffers of `model`, or None while it spans a change of one.
+
+    The mean of a mask is no mask, and the weights of one mask or singular vector fit no other.
+    """
+    tensors, averages = layout.split_vector(model), layout.split_vector(average)
+    names = [n for n in tensors if n in buffer_names and not n.endswith(_STATISTIC_SUFFIXES)]
+    if not all(np.allclose(averages[n], tensors[n], 1e-3, 1e-6, equal_nan=True) for n in names):
+        return None
+    averages = layout.split_vector(result := average.copy() if names else average)
+    for name in names:
+        averages[name][...] = tensors[name]
+    return result
 
 
 class AveragingLearner(LearnerWrapper):
@@ -40,6 +62,11 @@ class AveragingLearner(LearnerWrapper):
         super().__init__(learner)
         self._config = config
         self.average = learner.get_parameters().copy()
+
+    def select_average(self, trainer: Trainer) -> FloatVector | None:
+        """Return the model to export, or None if that is the latest one."""
+        names = getattr(trainer, "buffer_names", ())
+        return select_average(self.average, self.get_parameters(), trainer.layout, names)
 
     def compute_gradient(self, task: GradientTask) -> Gradient:
         return self._learner.compute_gradient(task)

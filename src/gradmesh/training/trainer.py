@@ -6,6 +6,9 @@ from gradmesh.arrays import FloatVector
 from gradmesh.data.batch import Batch
 from gradmesh.training.layout import ParameterLayout
 
+# A job keeps the version that it was provisioned with: see `TorchTrainer.select_version`.
+TRAINER_VERSION = 2
+
 
 @runtime_checkable
 class Trainer(Protocol):

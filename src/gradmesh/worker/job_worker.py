@@ -44,6 +44,7 @@ from gradmesh.threads import DaemonExecutor
 from gradmesh.training.defaults import resolve_gradient_floor
 from gradmesh.training.factory import create_trainer
 from gradmesh.training.learner import create_learner
+from gradmesh.training.probe import compute_probe
 from gradmesh.training.trainer import Trainer
 from gradmesh.worker.driver import DriverFactory, WorkerDriver
 from gradmesh.worker.event_log import EventLog
@@ -189,11 +190,20 @@ def create_initial_model(kit: Kit, trainer: Trainer) -> FloatVector:
 
 def create_checked_trainer(manifest: Manifest) -> Trainer:
     trainer = create_trainer(manifest.job.model, manifest.encoding)
+    if select_version := getattr(trainer, "select_version", None):
+        select_version(manifest.trainer_version)
     if (fingerprint := trainer.layout.compute_fingerprint()) != manifest.model_layout:
         raise InputError(
             f"the model layout is {fingerprint} here and {manifest.model_layout} in the manifest; "
             "install the model code that the job was provisioned with"
         )
+    if expected := manifest.probe:
+        probe = compute_probe(trainer, manifest.encoding)
+        if not (expected.has_equal_scores(probe) and expected.has_equal_loss(probe)):
+            raise InputError(
+                f"model.factory = {manifest.job.model.factory!r} computes other scores or another "
+                "loss than when the job was provisioned; restore that code, or start a new job"
+            )
     return trainer
 
 

@@ -17,7 +17,8 @@ MODEL_FILE_NAME = "model.safetensors"
 def save_trained_model(
     path: Path, manifest: Manifest, trained: TrainedModel, trainer: Trainer | None = None
 ) -> None:
-    save = save_onnx_model if is_onnx_path(path) else partial(save_model, trainer=trainer)
+    save_file = partial(save_model, trainer=trainer, probe=manifest.probe)
+    save = save_onnx_model if is_onnx_path(path) else save_file
     save(
         path,
         trained.model,

@@ -98,9 +98,11 @@ class ScoringLearner:
     def _get_model(self) -> FloatVector:
         """Return the parameters that `gradmesh export` would write."""
         learner = self._learner
-        return (
-            learner.average if isinstance(learner, AveragingLearner) else learner.get_parameters()
-        )
+        if isinstance(learner, AveragingLearner) and (
+            (average := learner.select_average(self._trainer)) is not None
+        ):
+            return average
+        return learner.get_parameters()
 
     def _continue_pass(self) -> None:
         with self._lock:

@@ -1,6 +1,7 @@
 """The parameters and floating-point buffers of a module, as one flat vector."""
 
 from collections.abc import Iterable, Sequence
+from dataclasses import replace
 from functools import reduce
 from itertools import accumulate, pairwise, starmap
 
@@ -53,6 +54,13 @@ class FlatModule:
             for name, _ in module.named_buffers(remove_duplicate=False)
             if name in all_tensors
         }
+
+    def list_penalized_specs(self) -> list[TensorSpec]:
+        """Return the tensors of `layout`, with all trained ones penalized but biases and scales."""
+        return [
+            replace(spec, is_penalized=_is_weight(owner, name))
+            for spec, (owner, name) in zip(self.layout.tensors, self._attributes, strict=True)
+        ]
 
     def get_tensors(self) -> list[Tensor]:
         """Return the module's tensors in layout order."""
@@ -145,6 +153,16 @@ def find_sparse_tables(module: nn.Module) -> set[Tensor]:
 def collect_parameters(optimizers: Sequence[Optimizer]) -> set[Tensor]:
     groups = (group for optimizer in optimizers for group in optimizer.param_groups)
     return {parameter for group in groups for parameter in group["params"]}
+
+
+def _is_weight(owner: nn.Module, name: str) -> bool:
+    tensor = getattr(owner, name)
+    if not tensor.requires_grad or ("bias" in name and tensor.shape[:-1].numel() == 1):
+        return False
+    # A script module has the name of its source class. A parametrization's vectors are biases.
+    class_name = getattr(owner, "original_name", type(owner).__name__).lower()
+    is_scale = any(part in class_name for part in ("norm", "prelu", "parametrization"))
+    return bool(tensor.dim() > 1 or (tensor.numel() > 1 and not is_scale))
 
 
 def _check_tensors(tensors: dict[str, Tensor]) -> None:

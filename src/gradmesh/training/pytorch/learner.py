@@ -29,11 +29,18 @@ _CHECKED_ROW_COUNT = 4096
 class BuiltInReplica(Replica):
     """Steps with gradmesh's own optimizer, on the CPU."""
 
-    def __init__(self, flat_module: FlatModule, config: TrainingConfig, l2: float) -> None:
+    def __init__(
+        self,
+        flat_module: FlatModule,
+        config: TrainingConfig,
+        l2: float,
+        averages_writes: bool = True,
+    ) -> None:
         layout, module = flat_module.layout, flat_module.module
         tables = {embedding.weight: embedding for embedding in find_embeddings(module)}
         names = [name for name, item in module.named_parameters() if item in tables]
         self.optimizer = Optimizer(layout, config, flat_module.create_vector(), names, l2=l2)
+        self._averager = self.optimizer.averager if averages_writes else None
         flat_module.bind_vector(self.optimizer.get_parameters())
         for name in layout.sparse_names:
             embedding = tables[module.get_parameter(name)]
@@ -47,6 +54,14 @@ class BuiltInReplica(Replica):
     def get_parameters(self) -> FloatVector:
         """On the CPU, this copies only the tensors that the module has replaced."""
         return self.flat_module.store_vector(self.optimizer.get_parameters())
+
+    @contextmanager
+    def record_writes(self, may_write: bool) -> Iterator[None]:
+        """Tell early stopping's average of the block's writes, at the cost of a copy."""
+        before = self.get_parameters().copy() if may_write and self._averager else None
+        yield
+        if before is not None and self._averager:
+            self._averager.record_write(before, self.get_parameters())
 
     def save_state(self) -> LearnerState:
         state, parts = super().save_state(), self.optimizer.encode_state()
@@ -70,7 +85,8 @@ class BuiltInReplica(Replica):
                 )
         if self._buffers.list_bounded_tables():
             gradients = self.gradient_sum.split_step(step, indexes).items()
-            self._buffers.renormalize_rows({flat_module.parameters[i]: g for i, g in gradients})
+            with self.record_writes(may_write=True):
+                self._buffers.renormalize_rows({flat_module.parameters[i]: g for i, g in gradients})
         if self.has_written or self._buffers.list_bounded_tables():
             flat_module.store_vector(self.optimizer.get_parameters())
         self.optimizer.apply_step(step)
@@ -108,6 +124,13 @@ class ModuleLearner:
         self.save_state, self.load_state = replica.save_state, replica.load_state
 
     def compute_gradient(self, task: GradientTask) -> Gradient:
+        if not isinstance(replica := self._replica, BuiltInReplica):
+            return self._run_body(task)
+        with replica.record_writes(may_write=replica.has_ever_written):
+            gradient = self._run_body(task)
+        return replace(gradient, rate=replica.optimizer.get_rate(task.position, task.overrides))
+
+    def _run_body(self, task: GradientTask) -> Gradient:
         replica = self._replica
         replica.start_body(settings := replica.schedule.get_settings(task.position), task.position)
         with self._freeze_dense_parameters() if task.is_lookahead else nullcontext():
@@ -123,8 +146,6 @@ class ModuleLearner:
         gradient = replica.create_gradient(edits, loss + penalty, end_index, self._weight)
         # The sum is as large as the model, and would otherwise be kept until the step.
         replica.gradient_sum.clear_sum()
-        if isinstance(replica, BuiltInReplica):
-            return replace(gradient, rate=replica.optimizer.get_rate(task.position, task.overrides))
         return gradient
 
     def apply_step(self, step: Step) -> None:

@@ -7,7 +7,7 @@ body changes either travels in a `Report`, or is a write that every worker makes
 `encode_content` for these keys, with values as `serialization` packs them:
 
     format_version, step_count, stepped_indexes, tolerances, has_written, has_ever_written,
-    may_edit_after_step, write_kinds, tensors (for `gradmesh export`)            (`Replica`)
+    may_edit_after_step, write_kinds, tensors and buffer_names (for an export)   (`Replica`)
     position, scheduler_types, initial_settings, settings, edits, last_edit      (`Schedule`)
     optimizer_types, states, extras, attributes, medians                         (`OptimizerState`)
     integer_buffers, averaged_buffers, assigned_buffers                          (`SharedBuffers`)
@@ -387,6 +387,7 @@ class Replica:
             "format_version": FORMAT_VERSION,
             "step_count": self.step_count,
             "tensors": [(spec.name, spec.shape) for spec in self.flat_module.layout.tensors],
+            "buffer_names": list(self.flat_module.get_buffers()),
             "stepped_indexes": list(self._used),
             "tolerances": self._checks.tolerances.tolist(),
             "has_written": self.has_written,

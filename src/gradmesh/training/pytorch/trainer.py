@@ -3,7 +3,9 @@
 import random
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
+from copy import deepcopy
 from functools import cached_property, partial
+from weakref import WeakValueDictionary
 
 import numpy as np
 import torch
@@ -29,6 +31,7 @@ from gradmesh.training.pytorch.output_check import check_evaluation, check_logit
 from gradmesh.training.pytorch.replica import Replica
 from gradmesh.training.pytorch.sampled_backward import MIN_DENSE_SIZE, SampledBackward
 from gradmesh.training.signatures import check_call
+from gradmesh.training.trainer import TRAINER_VERSION
 
 OptimizerFactory = Callable[[nn.Module, TrainingConfig], Optimizer | Sequence[Optimizer]]
 SchedulerFactory = Callable[[Optimizer, TrainingConfig], LRScheduler]
@@ -45,7 +48,7 @@ class TorchTrainer:
 
     Args:
         config: Only `l2` is read. Its default is 0 here.
-        create_module: Returns a new module on every call. The global generators are seeded before.
+        create_module: Returns a new module, or one to copy. The global generators are seeded before.
         create_optimizer: Returns one optimizer or several. The default follows [training]. It
             is gradmesh's own optimizer, unless `create_scheduler` needs one of PyTorch's.
         create_scheduler: Called for each optimizer. The scheduler takes one step for each round.
@@ -69,7 +72,9 @@ class TorchTrainer:
         self._create_scheduler = create_scheduler or create_job_scheduler
         self._loss_function = loss_function
         self._has_evaluated = False
+        self._first_tensors = WeakValueDictionary[int, Tensor]()
         flat_module = self._create_flat_module()
+        self._first_tensors.update({id(tensor): tensor for tensor in flat_module.get_tensors()})
         module = flat_module.module
         if not isinstance(module, torch.jit.ScriptModule):
             check_call(module.forward, _INPUT_NAMES, f"{type(module).__name__}.forward")
@@ -78,8 +83,19 @@ class TorchTrainer:
             names = [
                 name for name in names if len(module.get_parameter(name)) >= MIN_SPARSE_ROW_COUNT
             ]
-        self.layout = ParameterLayout(flat_module.layout.tensors, names)
-        self.has_buffers = len(flat_module.parameters) < len(flat_module.sizes)
+        tensors = flat_module.layout.tensors
+        self._layouts = {
+            1: ParameterLayout(tensors, names),
+            2: ParameterLayout(flat_module.list_penalized_specs(), names),
+        }
+        self.buffer_names = [
+            t.name for i, t in enumerate(tensors) if i not in flat_module.parameters
+        ]
+        self.select_version(TRAINER_VERSION)
+
+    def select_version(self, version: int) -> None:
+        """Version 1 penalizes only matrices, and early stopping's average lacks their writes."""
+        self._version, self.layout = version, self._layouts[version]
 
     def create_parameters(self, seed: int) -> FloatVector:
         return self._create_flat_module(seed).create_vector()
@@ -101,8 +117,9 @@ class TorchTrainer:
         # It holds the parameters of the last check, and only a validation needs it again.
         vars(self).pop("_scoring_module", None)
         flat_module = self._create_flat_module()
-        if has_sparse_tables:
-            flat_module.layout = self.layout
+        flat_module.layout = (
+            self.layout if has_sparse_tables else ParameterLayout(self.layout.tensors)
+        )
         replica = self._create_replica(flat_module, config)
         arguments = batch_source, self._run_backward, self._l2, objective_weight, config
         return ModuleLearner(
@@ -165,13 +182,17 @@ class TorchTrainer:
     def _create_flat_module(self, seed: int = 0) -> FlatModule:
         """Tensors outside the vector, such as random integer buffers, always come from seed 0."""
         with _seed_global_generators(seed):
-            return FlatModule(self._create_module().train())
+            module = self._create_module()
+        # Training and scoring bind other values to their modules, so these must share no tensor.
+        if any(id(t) in self._first_tensors for t in (*module.parameters(), *module.buffers())):
+            module = deepcopy(module)
+        return FlatModule(module.train())
 
     def _create_replica(self, flat_module: FlatModule, config: TrainingConfig) -> Replica:
         if config.seed:
             flat_module.load_vector(self.create_parameters(config.seed))
         if not self._has_torch_optimizer:
-            return BuiltInReplica(flat_module, config, self._l2)
+            return BuiltInReplica(flat_module, config, self._l2, self._version > 1)
         created = self._create_optimizer(flat_module.module, config)
         optimizers = [created] if isinstance(created, Optimizer) else created
         interval = 1 if self._create_scheduler is create_job_scheduler else config.scheduler_rounds
