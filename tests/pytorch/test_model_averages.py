@@ -50,13 +50,13 @@ def test_weights_are_not_averaged_while_their_singular_vectors_change():
     assert learner.select_average(trainer) is None
 
 
-def test_statistics_of_a_normalization_are_averaged():
+def test_weights_are_not_averaged_while_their_statistics_change():
     size = ENCODING.numeric_count
     trainer, learner = create_continuous_learner(
         lambda: Network(nn.Linear(size, 8), nn.BatchNorm1d(8), nn.Linear(8, 1))
     )
     run_steps(learner, range(100))
-    assert np.array_equal(learner.select_average(trainer), learner.average)
+    assert learner.select_average(trainer) is None
 
 
 class PrunedModule(Logistic):

@@ -28,8 +28,6 @@ from gradmesh.training.wrapper import LearnerWrapper
 # Consecutive models are nearly equal, and an update is a pass over all rows of every table.
 _INTERVAL_ROUNDS = 8
 _CHUNK_SIZE = 2**16
-# The averages of these fit the averaged weights better than their latest values do.
-_STATISTIC_SUFFIXES = ("running_mean", "running_var")
 
 
 def get_average(state: LearnerState) -> FloatVector:
@@ -43,10 +41,10 @@ def select_average(
 ) -> FloatVector | None:
     """Return `average` with the buffers of `model`, or None while it spans a change of one.
 
-    The mean of a mask is no mask, and the weights of one mask or singular vector fit no other.
+    The mean of a mask is no mask, and mean weights have other singular vectors and statistics.
     """
     tensors, averages = layout.split_vector(model), layout.split_vector(average)
-    names = [n for n in tensors if n in buffer_names and not n.endswith(_STATISTIC_SUFFIXES)]
+    names = [name for name in tensors if name in buffer_names]
     if not all(np.allclose(averages[n], tensors[n], 1e-3, 1e-6, equal_nan=True) for n in names):
         return None
     averages = layout.split_vector(result := average.copy() if names else average)
