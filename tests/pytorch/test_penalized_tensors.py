@@ -10,6 +10,7 @@ from gradmesh.provisioning.preflight import check_job
 from gradmesh.pytorch import TorchTrainer
 from gradmesh.training.config import ModelConfig, TrainingConfig
 from gradmesh.training.pytorch.flat_module import FlatModule
+from gradmesh.training.regularization import resolve_l2
 from gradmesh.worker.job_worker import create_checked_trainer
 from tests.pytorch.lockstep import run_rounds
 from tests.pytorch.models import ENCODING
@@ -61,3 +62,31 @@ def test_a_job_of_release_0_6_0_keeps_its_objective(workspace):
     fingerprint = FlatModule(create_module(None, manifest.encoding)).layout.compute_fingerprint()
     manifest = replace(manifest, trainer_version=1, probe=None, model_layout=fingerprint)
     assert not create_checked_trainer(manifest).layout.tensors[0].is_penalized
+
+
+class Network(nn.Module):
+    def __init__(self, activate):
+        super().__init__()
+        self.first, self.last = nn.Linear(ENCODING.numeric_count, 4), nn.Linear(4, 1)
+        self.activate, self.dropout = activate, nn.Dropout()
+
+    def forward(self, numeric, categorical):
+        return self.last(self.dropout(self.activate(self.first(numeric))))
+
+
+@pytest.mark.parametrize(
+    ("activate", "factor"),
+    [
+        (torch.sigmoid, 1 / 8),
+        (nn.Hardsigmoid(), 1 / 8),
+        (nn.SiLU(), 1),
+        (lambda x: x * x.sigmoid(), 1),
+    ],
+)
+def test_sigmoid_layers_lower_the_default_penalty(activate, factor):
+    def resolve_penalty(function):
+        config, training = ModelConfig(factory="a:b"), TrainingConfig(early_stopping=True)
+        trainer = TorchTrainer(config, lambda: Network(function))
+        return resolve_l2(config, training, (), trainer, ENCODING, [1000])[0].l2
+
+    assert resolve_penalty(activate) == factor * resolve_penalty(torch.relu) > 0

@@ -44,26 +44,38 @@ def test_key_without_effect_is_refused(tmp_path, text):
 @pytest.mark.parametrize(
     ("text", "expected"),
     [
-        ("", 8 / 1_024_000),
-        ("training.rounds = 900", 3 * 8 / 1_024_000),
-        ("training.rounds = 30000", 1e-4),
+        ("", 2 / 1_024_000),
+        ("training.rounds = 30000", 2 / 1_024_000),
+        ('training.mode = "continuous"', 2 / 1_024_000),
+        ('model.kind = "mlp"', 8 / 1_024_000),
+        ('model.kind = "mlp"\ntraining.rounds = 900', 3 * 8 / 1_024_000),
+        ('model.kind = "mlp"\ntraining.rounds = 3000000', 0.004 * 0.3 * 500 / 1_024_000**0.5),
         ("model.l2 = 0", 0),
         ('model.factory = "custom:create_trainer"', None),
     ],
 )
-def test_default_penalty_grows_with_the_epochs(tmp_path, text, expected):
+def test_default_penalty_grows_with_the_epochs_of_a_network(tmp_path, text, expected):
     job = load_text(tmp_path, text)
     encoding = FeatureEncoding(label="label", positive_rate=0.1, effective_row_count=1_024_000)
-    model, _ = resolve_l2(job.model, job.training, (), object(), encoding, 10)
+    model, _ = resolve_l2(job.model, job.training, (), object(), encoding, [102_400] * 10)
     assert model.l2 == pytest.approx(expected)
 
 
-@pytest.mark.parametrize(("text", "expected"), [("", 700), ("model.l2 = 1e-4", 0)])
+@pytest.mark.parametrize(
+    ("text", "expected"), [("", 700), ("model.l2 = 1e-4", 0), ('model.initial = "a"', 0)]
+)
 def test_default_penalty_of_a_continuous_network_has_a_warmup(tmp_path, text, expected):
     job = load_text(tmp_path, f'training.mode = "continuous"\nmodel.kind = "mlp"\n{text}')
     encoding = FeatureEncoding(label="label", positive_rate=0.1, effective_row_count=1_024_000)
-    _, training = resolve_l2(job.model, job.training, (), object(), encoding, 10)
+    _, training = resolve_l2(job.model, job.training, (), object(), encoding, [102_400] * 10)
     assert training.l2_warmup_rounds == expected
+
+
+def test_the_warmup_of_the_penalty_counts_the_rows_that_are_read(tmp_path):
+    job = load_text(tmp_path, 'training.mode = "continuous"\nmodel.kind = "mlp"')
+    encoding = FeatureEncoding(label="label", positive_rate=0.1, effective_row_count=1_024_000)
+    _, training = resolve_l2(job.model, job.training, (), object(), encoding, [10_240] * 10)
+    assert training.l2_warmup_rounds == 70
 
 
 def test_overlap_is_off_by_default_and_lowers_the_default_rate(tmp_path):

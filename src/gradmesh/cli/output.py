@@ -149,6 +149,7 @@ def print_status(status: "JobStatus") -> None:
 
 
 def print_quality(status: "JobStatus") -> None:
+    from gradmesh.client.model_quality import check_quality
     from gradmesh.monitoring.quality import Quality
 
     if status.quality:
@@ -157,6 +158,7 @@ def print_quality(status: "JobStatus") -> None:
         print("\nquality on validation rows:")
         print_table([["site", *names], *rows])
         print()
+        check_quality(status.quality)
     elif status.term and not status.has_validation_rows:
         print("quality: not measured, because the job has no training.validation_fraction")
 

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from gradmesh.client.amendments import update_membership
 from gradmesh.client.cluster import Cluster, open_cluster
 from gradmesh.client.download import download_checkpoint
+from gradmesh.client.model_quality import check_constant_model, check_live_quality
 from gradmesh.client.run_directory import RunDirectory
 from gradmesh.client.states import (
     is_state_directory,
@@ -84,7 +85,9 @@ def export_model(path: Path, output_path: Path, worker_index: int | None = None)
     run = RunDirectory(path)
     if path_exists(path / CERTIFICATE_FILE_NAME):
         if (cluster := open_cluster(path)).run is None:
-            return _export_deployment(cluster, output_path, worker_index)
+            deployed = _export_deployment(cluster, output_path, worker_index)
+            check_live_quality(path, cluster.kit.manifest)
+            return deployed
         run = cluster.run or run
     if run.is_set_up:
         kit = load_kit(run.kits_directory)
@@ -120,6 +123,7 @@ def export_model(path: Path, output_path: Path, worker_index: int | None = None)
                 trained = _compute_model(store, state, manifest, membership, trainer)
                 _check_audit(trained, output_path)
                 save_trained_model(output_path, manifest, trained, trainer)
+                check_constant_model(manifest, trainer, trained.model)
                 return trained
         if (checkpoint := _read_newest_checkpoint(store, state)) is None:
             raise GradmeshError(
@@ -135,6 +139,8 @@ def export_model(path: Path, output_path: Path, worker_index: int | None = None)
         if trained := read_state_directory(path, export_state, errors.append):
             for error in errors:
                 _log_corruption_warning(error)
+            if run.is_set_up:
+                check_live_quality(run.path, manifest)
             return trained
         if len(errors) == error_count:
             break
@@ -208,6 +214,7 @@ def _export_checkpoint(
     _check_audit(trained, output_path)
     if trainer is not None:
         save_trained_model(output_path, manifest, trained, trainer)
+        check_constant_model(manifest, trainer, model)
     elif is_onnx_path(output_path):
         raise InputError(
             f"{output_path}: ONNX needs the module's code, which only your program has; export a "

@@ -15,6 +15,7 @@ from gradmesh.errors import GradmeshError
 from gradmesh.protocol import Finding, Membership, StoredState, is_job_over
 from gradmesh.provisioning.kit import Kit
 from gradmesh.provisioning.manifest import Manifest
+from gradmesh.training.baseline import compare_with_constant
 from gradmesh.training.factory import create_trainer
 from gradmesh.training.metrics import Metrics
 from gradmesh.training.scoring import evaluate_parameters
@@ -100,4 +101,6 @@ def create_run_report(run: RunDirectory, kit: Kit) -> tuple[JobReport, TrainedMo
 def evaluate_holdout(manifest: Manifest, model: FloatVector, holdout_path: Path) -> Metrics:
     trainer = create_trainer(manifest.job.model, manifest.encoding)
     batches = iterate_batches(holdout_path, manifest.encoding)
-    return evaluate_parameters(trainer, model, batches, str(holdout_path))
+    metrics = evaluate_parameters(trainer, model, batches, str(holdout_path))
+    compare_with_constant(metrics.log_loss, metrics.positive_rate, str(holdout_path))
+    return metrics

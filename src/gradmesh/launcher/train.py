@@ -7,6 +7,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from gradmesh.client.model_quality import check_constant_model
 from gradmesh.client.report import JobReport, create_run_report, evaluate_holdout
 from gradmesh.client.run_directory import RunDirectory
 from gradmesh.launcher.launcher import Launcher, LaunchListener
@@ -61,6 +62,7 @@ def train_job(
         report, trained = create_run_report(run, kit)
         save_trained_model(run.model_path, kit.manifest, trained)
     if job.data.holdout is None:
+        check_constant_model(kit.manifest, create_checked_trainer(kit.manifest), trained.model)
         return report
     holdout_path = job_path.parent / job.data.holdout
     return replace(report, metrics=evaluate_holdout(kit.manifest, trained.model, holdout_path))

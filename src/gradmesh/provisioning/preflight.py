@@ -226,7 +226,9 @@ def _plan_model(
     layout = trainer.layout
     given_keys = document.get("training", {})
     training = _resolve_training(manifest, shards, given_keys, layout)
-    model, training = resolve_l2(job.model, training, given_keys, trainer, encoding, len(shards))
+    model, training = resolve_l2(
+        job.model, training, given_keys, trainer, encoding, manifest.row_counts
+    )
     manifest = replace(
         manifest,
         job=replace(job, model=model, training=training),

@@ -17,6 +17,7 @@ from gradmesh.data.reader import iterate_batches, iterate_batches_with_column
 from gradmesh.data.shards import list_files
 from gradmesh.data.values import ALL_BOOLEAN_ALIASES
 from gradmesh.errors import InputError
+from gradmesh.training.baseline import compare_with_constant
 from gradmesh.training.histogram_pooling import (
     compute_ranking_ranges,
     pool_histograms,
@@ -160,6 +161,7 @@ def _create_evaluation(
             merged[ALL_BOOLEAN_ALIASES.get(name, name)] += records
         groups = merged if len(groups) - len(merged) >= 2 else groups
     overall = _evaluate_records([record for records in groups.values() for record in records])
+    compare_with_constant(overall.log_loss, overall.positive_rate, "these rows")
     names = list(groups) if len(groups) > 1 else []
     if group_column is not None:
         names = sorted(groups)

@@ -54,14 +54,17 @@ def record_probe(trainer: Trainer, encoding: FeatureEncoding) -> Probe | None:
 def compute_probe(trainer: Trainer, encoding: FeatureEncoding) -> Probe:
     # Unlike those of `default_rng`, its numbers are the same in every NumPy release.
     generator = np.random.RandomState(0)
-    batch, parameters = _create_rows(encoding, generator), _create_parameters(trainer, generator)
+    batch, parameters = (
+        create_probe_rows(encoding, generator),
+        _create_parameters(trainer, generator),
+    )
     scores = np.asarray(trainer.predict(parameters, batch), np.float64).ravel()
     logits = np.clip(np.log(scores) - np.log1p(-scores), -_MAX_LOGIT, _MAX_LOGIT)
     loss = trainer.compute_loss(parameters, batch) if isinstance(trainer, LossProvider) else 0.0
     return Probe(tuple(logits.round(6).tolist()), float(loss))
 
 
-def _create_rows(encoding: FeatureEncoding, generator: np.random.RandomState) -> Batch:
+def create_probe_rows(encoding: FeatureEncoding, generator: np.random.RandomState) -> Batch:
     """The numeric inputs are positive, because a model may take their logarithms."""
     numeric = generator.uniform(0.01, 1.99, (_ROW_COUNT, encoding.numeric_count))
     counts = [feature.bucket_count for feature in encoding.categorical_features]

@@ -1,21 +1,27 @@
-"""The default of `model.l2`. journal/early-stopping.md has the measurements."""
+"""The default of `model.l2`: see early-stopping.md and default-penalty.md in journal/."""
 
-from collections.abc import Collection
+from collections.abc import Collection, Sequence
 
 from msgspec.structs import replace
 
 from gradmesh.data.encoding import FeatureEncoding
 from gradmesh.training.config import ModelConfig, TrainingConfig
+from gradmesh.training.factory import create_example_batch
 from gradmesh.training.learner import LearnerProvider
 from gradmesh.training.trainer import Trainer
 
 # The reciprocal variance of a Gaussian prior on each weight.
-_PRIOR_PRECISION = 8.0
+_PRIOR_PRECISION, _LOGISTIC_PRIOR_PRECISION = 8.0, 2.0
 # An endlessly trained network memorizes rare keys, unless `l2` is near the standard error of the
 # mean label. This is the factor on that: journal/continuous-jobs.md compares values.
 _NOISE_FACTOR = 0.6
-# That penalty would keep a young job from learning rare keys, so it is reached only after this.
-_WARMUP_EPOCH_COUNT = 7
+# Keys that outnumber the rows of the rarer label need this precision for each root of a bucket.
+_BUCKET_FACTOR = 0.2
+# That penalty would keep a young job from learning rare keys. So its precision rises by at least
+# this times the square of the epochs, and for at most so many epochs.
+_WARMUP_PRECISION, _MAX_WARMUP_EPOCH_COUNT = 3.5, 7
+# A sigmoid has a quarter of the slope of a ReLU or tanh, so its layers need larger weights.
+_SIGMOID_FACTOR = 1 / 8
 
 
 def resolve_l2(
@@ -24,9 +30,9 @@ def resolve_l2(
     given_keys: Collection[str],
     trainer: Trainer,
     encoding: FeatureEncoding,
-    worker_count: int,
+    row_counts: Sequence[int],
 ) -> tuple[ModelConfig, TrainingConfig]:
-    """Set a penalty that grows with the epochs, unless validation limits the overfitting.
+    """Set a network's penalty by its epochs, unless validation limits the overfitting.
 
     A custom `Trainer` chooses its own. So does a PyTorch module, except with early stopping or
     in a continuous job.
@@ -35,16 +41,27 @@ def resolve_l2(
     has_default = isinstance(trainer, LearnerProvider) and not has_own_end
     if model.l2 is not None or (model.factory and not has_default):
         return model, training
-    row_count, epoch_count = encoding.effective_row_count, 1.0
-    round_row_count = worker_count * training.min_local_steps * training.batch_size
+    row_count, rate, epoch_count = encoding.effective_row_count, encoding.positive_rate, 1.0
+    built_in = replace(model, kind="mlp") if model.factory else model
+    max_l2 = built_in.compute_l2(rate, row_count)
+    if built_in.kind == "logistic":
+        # Its objective is convex, so further epochs reach the same optimum.
+        return replace(model, l2=min(max_l2, _LOGISTIC_PRIOR_PRECISION / row_count)), training
+    round_row_count = len(row_counts) * training.min_local_steps * training.batch_size
     if not training.early_stopping:
         epoch_count = max(1.0, training.horizon_rounds * round_row_count / row_count)
-    built_in = replace(model, kind="mlp") if model.factory else model
-    max_l2 = built_in.compute_l2(encoding.positive_rate, row_count)
-    l2, rate = _PRIOR_PRECISION * epoch_count**0.5 / row_count, encoding.positive_rate
-    if training.is_continuous and built_in.kind == "mlp":
-        l2 = max(l2, _NOISE_FACTOR * (rate * (1 - rate) / row_count) ** 0.5)
-        if "l2_warmup_rounds" not in given_keys:
-            round_count = round(_WARMUP_EPOCH_COUNT * row_count / round_row_count)
-            training = replace(training, l2_warmup_rounds=round_count)
-    return replace(model, l2=min(max_l2, l2)), training
+    precision = _PRIOR_PRECISION * epoch_count**0.5
+    if training.is_continuous:
+        noise = _NOISE_FACTOR * (rate * (1 - rate) * row_count) ** 0.5
+        precision = max(precision, noise, _BUCKET_FACTOR * encoding.bucket_count**0.5)
+    l2 = min(max_l2, precision / row_count)
+    # An initial model has learned its keys, and may have had epochs of these rows.
+    if training.is_continuous and "l2_warmup_rounds" not in given_keys and not model.initial:
+        epoch_count = min((l2 * row_count / _WARMUP_PRECISION) ** 0.5, _MAX_WARMUP_EPOCH_COUNT)
+        # Weighted rows can stand for more rows than an epoch reads.
+        round_count = round(epoch_count * min(row_count, sum(row_counts)) / round_row_count)
+        training = replace(training, l2_warmup_rounds=round_count)
+    has_sigmoid_layer = getattr(trainer, "has_sigmoid_layer", None)
+    if has_sigmoid_layer and has_sigmoid_layer(create_example_batch(encoding)):
+        l2 *= _SIGMOID_FACTOR
+    return replace(model, l2=l2), training

@@ -43,6 +43,20 @@ def check_evaluation(module: nn.Module, compute_output: Callable[[], Tensor]) ->
             continue
 
 
+def has_sigmoid_activation(output: Tensor) -> bool:
+    """Read the autograd graph of `output`. A sigmoid that multiplies another value is a gate."""
+    nodes, gates = [output.grad_fn] if output.grad_fn else [], set()
+    visited = set(nodes)
+    while nodes:
+        node = nodes.pop()
+        inputs = {item for item, _ in node.next_functions if item}
+        if _has_prefix(node.name(), ("mulbackward",)):
+            gates |= inputs
+        nodes += inputs - visited
+        visited |= inputs
+    return any(_has_prefix(node.name(), ("sigmoid", "hardsigmoid")) for node in visited - gates)
+
+
 def suspend_compiler() -> AbstractContextManager[Any]:
     """Run compiled functions eagerly, without the slow import of the compiler."""
     has_compiler = "torch._dynamo" in sys.modules

@@ -2,7 +2,7 @@
 
 import random
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from copy import deepcopy
 from functools import cached_property, partial
 from weakref import WeakValueDictionary
@@ -27,7 +27,12 @@ from gradmesh.training.pytorch.flat_module import FlatModule, find_embeddings
 from gradmesh.training.pytorch.gradients import find_row_tables
 from gradmesh.training.pytorch.learner import BuiltInReplica, ModuleLearner
 from gradmesh.training.pytorch.optimizers import create_job_optimizer, create_job_scheduler
-from gradmesh.training.pytorch.output_check import check_evaluation, check_logits
+from gradmesh.training.pytorch.output_check import (
+    check_evaluation,
+    check_logits,
+    has_sigmoid_activation,
+    suspend_compiler,
+)
 from gradmesh.training.pytorch.replica import Replica
 from gradmesh.training.pytorch.sampled_backward import MIN_DENSE_SIZE, SampledBackward
 from gradmesh.training.signatures import check_call
@@ -48,7 +53,7 @@ class TorchTrainer:
 
     Args:
         config: Only `l2` is read. Its default is 0 here.
-        create_module: Returns a new module, or one to copy. The global generators are seeded before.
+        create_module: Returns a new module, or one to copy. Global generators are seeded before.
         create_optimizer: Returns one optimizer or several. The default follows [training]. It
             is gradmesh's own optimizer, unless `create_scheduler` needs one of PyTorch's.
         create_scheduler: Called for each optimizer. The scheduler takes one step for each round.
@@ -136,6 +141,16 @@ class TorchTrainer:
         replicas = (self._create_replica(self._create_flat_module(), c) for c in (config, doubled))
         rates, doubled_rates = (replica.list_rates() for replica in replicas)
         return (*keys, "training.learning_rate") if rates == doubled_rates else tuple(keys)
+
+    @torch.enable_grad()
+    def has_sigmoid_layer(self, batch: Batch) -> bool:
+        """In evaluation mode, no dropout multiplies an activation."""
+        flat_module = self._create_flat_module()
+        flat_module.module.eval()
+        # An evaluation need not support autograd.
+        with suspend_compiler(), suppress(RuntimeError):
+            return has_sigmoid_activation(_compute_logits(flat_module, batch))
+        return False
 
     def compute_gradient(self, parameters: FloatVector, batch: Batch) -> tuple[float, FloatVector]:
         flat_module = self._scoring_module
