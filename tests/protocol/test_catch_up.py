@@ -4,7 +4,13 @@ import pytest
 from msgspec.structs import replace
 
 from gradmesh.migration.memory_store import MemoryStore
-from gradmesh.protocol import StripeRequest, TensorProfile, compute_digest, decode_mask
+from gradmesh.protocol import (
+    StripeRequest,
+    TensorProfile,
+    compute_digest,
+    decode_mask,
+    decode_packet,
+)
 from gradmesh.protocol.overlay.checkpoints import CheckpointFiles
 from gradmesh.protocol.overlay.links import LinkTable
 from gradmesh.simulation.bandwidth import BandwidthModel
@@ -85,6 +91,31 @@ def test_a_returned_worker_fetches_the_older_checkpoints_in_the_background(monke
     assert list_missing_checkpoints(node)
 
     run_until(simulator, lambda: not list_missing_checkpoints(node), 20)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_a_site_that_returns_fetches_one_copy_from_the_others(seed):
+    settings = replace(create_settings(100_000), min_large_parameter_count=0)
+    topology, indexes = create_topology([9, 8], {0: [0], 1: [0, 1]}), range(9, 17)
+    timing = Timing(remote_latency_seconds=0.05, round_seconds=0.01)
+    simulator = create_simulator(topology, settings=settings, timing=timing, seed=seed)
+    run_to_position(simulator, 5)
+    stop_workers(simulator, indexes, DiskLoss)
+    run_until(simulator, lambda: simulator.workers[0].node.log.base.index)
+    transmit, receivers = simulator.transmit, set()
+
+    def record_request(sender, receiver, is_request, payload):
+        messages = decode_packet(payload).messages if receiver < 9 <= sender else ()
+        if any(isinstance(item, StripeRequest) and not item.size for item in messages):
+            receivers.add(sender)
+        transmit(sender, receiver, is_request, payload)
+
+    simulator.transmit = record_request
+    start_workers(simulator, indexes)
+
+    run_until(simulator, lambda: all(simulator.workers[i].node for i in indexes))
+    run_until(simulator, lambda: all(simulator.workers[i].node.log.base.index for i in indexes), 5)
+    assert 1 <= len(receivers) <= 2
 
 
 def test_a_slow_disk_skips_checkpoints_and_still_compacts_its_log():

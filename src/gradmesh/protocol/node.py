@@ -126,7 +126,11 @@ class Node(Components):
             self.rounds.poll_roles(now)
             is_blocked = self.training.is_stalled and self.rounds.follower.needs_disk
             self._actions += self.outbox.send_packets(
-                self.rounds.roles, self.rounds.subtree, now, is_blocked=is_blocked
+                self.rounds.roles,
+                self.rounds.subtree,
+                now,
+                is_blocked=is_blocked,
+                is_behind=self.rounds.is_behind,
             )
         if commit := self.committer.poll(now):
             self._actions.append(commit)

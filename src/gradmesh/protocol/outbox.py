@@ -45,11 +45,13 @@ class Outbox:
         now: float,
         *,
         is_blocked: bool,
+        is_behind: bool,
     ) -> Iterator[Send]:
         """A worker whose log `is_blocked` can relay nothing, so it announces no path."""
         links, log, router = self.links, self.log, roles.router
         path = None if is_blocked else router.path
-        state = replace(self.waits.state, term=roles.term, path=path)
+        is_behind |= bool(router.parent and router.parent.state.is_behind)
+        state = replace(self.waits.state, term=roles.term, path=path, is_behind=is_behind)
         offered = state, subtree, log.public_head
         if self.gossip.poll(state, now) or offered != self._offered:
             self._offered = offered

@@ -6,6 +6,8 @@ from collections.abc import Iterable
 from gradmesh.errors import InputError
 from gradmesh.protocol.components import Components
 from gradmesh.protocol.consensus.roster import format_term
+from gradmesh.protocol.overlay.links import Link
+from gradmesh.protocol.overlay.sources import SourceSelector
 from gradmesh.protocol.progress.follower import Follower, StartVerifier
 from gradmesh.protocol.progress.replica import MAX_REPLAYED_COUNT
 from gradmesh.protocol.reduce.context import RoundContext
@@ -41,6 +43,7 @@ class RoundKeeper:
             parts.emit,
             self._handle_head,
         )
+        self._source_selector = SourceSelector(parts.index, parts.membership, parts.links)
         self.progressed_at, self.needs_routes = now, True
         self.fetch_key: object = None
         # An earlier process may have led this term, so this one does not.
@@ -125,9 +128,9 @@ class RoundKeeper:
         router, training, replica = self.roles.router, parts.training, parts.replica
         if self.fetch_key != (key := (parts.log.head, len(parts.files.digests))):
             self.fetch_key = key
-            sources = sorted(parts.links.live_links, key=lambda link: link is not router.parent)
             is_idle = not (self.is_behind or replica.is_writing or replica.has_unwritten_checkpoint)
             required = replica.list_required_checkpoints()
+            sources = self._list_sources(now, is_urgent=bool(required or parts.files.awaited_at))
             self.follower.poll(
                 sources, required, training.will_save_checkpoint, now, is_idle=is_idle
             )
@@ -178,6 +181,13 @@ class RoundKeeper:
             parts.voter.cast_vote(context.term, context.head, contribution, reports)
         parts.voter.release_votes(roles.inbox, now)
         roles.poll(self.subtree, self.progressed_at, now)
+
+    def _list_sources(self, now: float, *, is_urgent: bool) -> list[Link]:
+        parts, parent, selector = self._parts, self.roles.router.parent, self._source_selector
+        if not self.follower.is_fetching_base:
+            return selector.list_sources(parent, is_urgent=is_urgent)
+        seconds = parts.settings.network.start_timeout_seconds
+        return selector.list_base_sources(parent, parts.log.head, now, seconds)
 
     def _create_context(self) -> RoundContext:
         parts = self._parts

@@ -78,6 +78,7 @@ class PeerState(_Message, frozen=True, tag=0):
         missing_vectors: The digests in the receiver's messages of which it asks for a copy.
         rejoining: The workers of `subtree` that ask for time to catch up.
         connected: The workers that have a path to the leader. Empty if it has none itself.
+        is_behind: Whether it or an ancestor is catching up, and so will have a newer log.
     """
 
     term: Count
@@ -94,6 +95,7 @@ class PeerState(_Message, frozen=True, tag=0):
     missing_vectors: Annotated[tuple[Digest, ...], Meta(max_length=2 * MAX_WORKER_COUNT + 1)] = ()
     rejoining: EncodedMask = b""
     connected: EncodedMask = b""
+    is_behind: bool = False
 
 
 class Amendments(_Message, frozen=True, tag=1):

@@ -1,0 +1,63 @@
+"""The neighbors from which a worker may download a checkpoint."""
+
+import math
+
+from gradmesh.protocol.consensus.members import Membership
+from gradmesh.protocol.overlay.links import Link, LinkTable
+from gradmesh.protocol.wire.entries import EntryId
+
+# A neighbor can claim to catch up for ever, so the wait ends after this many start timeouts.
+_MAX_WAIT_TIMEOUTS = 8
+
+
+class SourceSelector:
+    """Leaves a download from another site to a neighbor in the own site, if one will make it.
+
+    Otherwise each worker of a site that returns would fetch a copy across the same link.
+    """
+
+    def __init__(self, index: int, membership: Membership, links: LinkTable) -> None:
+        self._index = index
+        self._members = membership.members
+        self._links = links
+        self._started_at = math.inf
+        self._awaited_at = -math.inf
+
+    def list_sources(self, parent: Link | None, *, is_urgent: bool) -> list[Link]:
+        """For a worker that has its base."""
+        self._started_at = math.inf
+        has_local_parent = parent is not None and self._shares_site(parent.peer)
+        return self._sort_links(parent, is_local=has_local_parent and not is_urgent)
+
+    def list_base_sources(
+        self, parent: Link | None, head: EntryId, now: float, start_timeout_seconds: float
+    ) -> list[Link]:
+        """The neighbors get a link timeout to notice that they are behind too."""
+        is_first, self._started_at = self._started_at == math.inf, min(self._started_at, now)
+        if is_first or self._has_local_download(parent, head):
+            self._awaited_at = now
+        limit = self._started_at + _MAX_WAIT_TIMEOUTS * start_timeout_seconds
+        is_waiting = now < min(self._awaited_at + self._links.timeout_seconds, limit)
+        has_neighbors = any(self._shares_site(i) for i in self._members if i != self._index)
+        return self._sort_links(parent, is_local=is_waiting and has_neighbors)
+
+    def _has_local_download(self, parent: Link | None, head: EntryId) -> bool:
+        """Among those whose parents are in other sites, the order of indexes prevents a cycle."""
+        if parent and self._shares_site(parent.peer):
+            return parent.state.is_behind or parent.head.is_newer_than(head)
+        return any(
+            link.state.is_behind and link.peer < self._index and self._shares_site(link.peer)
+            for link in self._links.live_links
+            if link.state.path and not self._shares_site(link.state.path[0])
+        )
+
+    def _sort_links(self, parent: Link | None, *, is_local: bool) -> list[Link]:
+        ranks = {
+            k: (not self._shares_site(k.peer), k is not parent) for k in self._links.live_links
+        }
+        links = sorted(ranks, key=ranks.__getitem__)
+        return [link for link in links if not (is_local and ranks[link][0])]
+
+    def _shares_site(self, index: int) -> bool:
+        own, peer = map(self._members.get, (self._index, index))
+        return bool(own and peer and own.site == peer.site)
