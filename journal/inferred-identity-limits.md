@@ -1,0 +1,17 @@
+# Faults of data identity that stay open
+
+A review of the manual's limits listed these. I reasoned about each fix below, and built none.
+
+| Fault | Fix that I considered | Why not |
+|---|---|---|
+| A shard with only some rows of another is accepted | A sketch of row hashes in the statistics | It lets the operator confirm guessed rows. Without an identifier, a copied row equals a recurring one, and sites that number their own rows share identifiers |
+| The keys `1.1` and `1.10` of different files merge | Compare spellings across files | A decimal column at one site and a float at another give exactly that pair for one key, which must stay equal |
+| A row up to a day ahead moves the window | Cap the newest time by the clock or the file's time | A local time without a zone is up to 14 hours ahead. The clock would make batches differ after a restart, and a copy has other file times |
+| An almost empty window is trained on | Keep the previous window | After a real gap, that trains on rows outside the window. The worker reports it, and `status` fails |
+| A changed batch size gives no exact epochs | Give the sampler the new size | Its position would jump, so every worker with segments would stop to load one. The present sample has no bias |
+| `train` does not compare the files of a shard with a time column, or of over 32 GiB | Compare sizes and times | Late labels and expiry change them on purpose. The worker's own check of the shard's identity applies, as in a deployment |
+| A restore repeats steps on the latest files | Keep expired rows | The shard is the user's, and can have terabytes. A repair never restores across such a loss |
+| `members update` keeps the row weight | Sign a new weight | A weight is fixed for a worker's index in the ledger and in the checks of its parents. The command names the remedy, which is to remove and add the shard |
+| Absences under 0.4.0 are not repaired | Reconstruct them | That release did not record them. The result has `has_unverified_weights` |
+| An edit of numbered rows is forgotten with the state directory | End the validation at every replacement machine | Machines are replaced daily, so a job of weeks would lose its validation without any edit |
+| An edited copy arrives before its original is deleted | End the validation if a removed row's time remains in a later file | Several files for one day, which expire one at a time, look the same |
