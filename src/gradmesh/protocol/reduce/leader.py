@@ -205,7 +205,9 @@ class Leader:
             return math.inf
         self.wait_reason = "stragglers"
         deadline = self._round_deadline.find_deadline(subtree, now)
-        unanswered_mask = running_mask & context.present_mask & ~self._inbox.answered_mask
+        # A whole distant site counts as slow if the rounds are short.
+        unanswered_mask = subtree.connected_mask & context.present_mask & ~subtree.lagging_mask
+        unanswered_mask &= ~self._inbox.answered_mask
         if context.plan.needs_validation and unanswered_mask:
             # Its duration depends on the shard, and no later round can use a late validation.
             return max(deadline, progressed_at + network.start_timeout_seconds)
