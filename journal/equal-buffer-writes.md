@@ -13,9 +13,19 @@ And that change did not count as a write, so a restart ran none of the discarded
 | **The digest's bytes as numbers, with a checksum** | Chosen |
 
 An entry has the median of each number. If most workers have one digest, the medians are that digest, and its checksum holds. Otherwise they mix several, and it fails.
-In the first case each worker keeps the value that its own loop wrote, and ignores the mean for that buffer until most workers change it again. A worker that lacks the value loads the next checkpoint.
+In the first case each worker keeps the value that its own loop wrote, and ignores late totals' changes. A worker that lacks the value loads the next checkpoint.
 Only a buffer that the previous step did not average has a digest, so BatchNorm costs nothing.
 
 A buffer that is written in every round from the first one on still takes the mean. Factories do not use digests, because an export replays their log without rows.
 
 The tests are in `tests/pytorch/test_occasional_writes.py`.
+
+## What the first version broke
+
+An independent test of this fix found two regressions, both with a counter of rare positives, on which two of three workers often agree by chance.
+
+- After one agreement, the mean was ignored until most workers changed the buffer again. The counter ended at 92.4 instead of 108. The mean is now ignored only for the five steps in which a late total can count, and a buffer whose change has once differed is a statistic for good.
+- The third worker marked its state as inexact. Once that had happened to all three, nobody certified a checkpoint, and the job never ended. It no longer does: a differing state is replaced at the next checkpoint anyway.
+
+A counter whose first change is an agreement by chance can still be off by the changes of a few rounds.
+The same test found that the upgrade from 0.6.0 repeated a buffer's write, because that release had not recorded it. A restarted loop that reads `round` now discards its first body in that case too.

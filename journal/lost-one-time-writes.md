@@ -24,6 +24,13 @@ Preventing restores alone does not cover the operator's `restore`, or an entry t
 - A worker that loaded a later checkpoint skipped the write's round, and then made the write late. It now runs a discarded round first, as for edits.
 - A restart exactly in the write's round discarded the first body as the program's setup, with the write. For a loop that reads `round` and has spare iterations, that body now belongs to the previous round.
 
+## What the first version broke
+
+An independent test of this fix used writes that depend on the model, such as a copy of the best weights so far. After a `restore` that should have erased a worker, the job assigned the discarded weights again.
+I had taken every omitted write for one that a flag suppresses. A probe on the earlier model would tell them apart for buffers, but not for parameters, whose earlier values are gone.
+Now only a tensor's single write is assigned or refused on a model that differs. Several writes to one tensor are left to the loop, and prevent repairs from going back before them.
+So a `restore` can still lose the milestones of gradual pruning, if their flags are outside `loop_state`. That is an expected failure.
+
 ## Limits and cost
 
 A pruning mask that depends on the weights gets the result of the discarded rounds, unless its flag is in `loop_state`.

@@ -9,6 +9,7 @@ from torch import nn
 
 from gradmesh.errors import InputError
 from gradmesh.protocol import GradientTask
+from gradmesh.training.pytorch.serialization import decode_content, encode_content
 from tests.pytorch.lockstep import create_step, encode_state
 from tests.pytorch.single_loop import SingleLoop
 
@@ -46,6 +47,14 @@ class Program:
             plain.sgd.step()
         torch.testing.assert_close(self.module.state_dict(), plain.module.state_dict())
         assert torch.equal(self.module.mask, plain.module.mask)
+
+
+def run_in_lockstep(programs, round_count):
+    for position in range(round_count):
+        task = GradientTask(position, 1, position)
+        step = create_step([p.loop.compute_gradient(task) for p in programs], position, position)
+        for program in programs:
+            program.loop.apply_step(copy.deepcopy(step))
 
 
 for_each_flag = pytest.mark.parametrize("has_loop_state", [False, True])
@@ -134,11 +143,7 @@ def test_a_buffer_that_begins_to_change_by_each_workers_rows_takes_their_mean():
         return program
 
     programs = [create_program(index) for index in (0.1, 0.2, 0.9)]
-    for position in range(WRITE_ROUND + 2):
-        task = GradientTask(position, 1, position)
-        step = create_step([p.loop.compute_gradient(task) for p in programs], position, position)
-        for program in programs:
-            program.loop.apply_step(copy.deepcopy(step))
+    run_in_lockstep(programs, WRITE_ROUND + 2)
     for program in programs:
         torch.testing.assert_close(program.module.mask, torch.full([40_000], 1.8))
         assert program.loop.save_state().is_exact
@@ -167,6 +172,61 @@ def test_a_write_to_a_parameter_that_has_changed_since_is_refused_until_a_restar
     (restarted := Program("weight", state=state)).run_rounds([WRITE_ROUND])
 
     torch.testing.assert_close(restarted.module.weight.detach(), expected)
+
+
+@pytest.mark.parametrize("target", ["mask", "level"])
+@pytest.mark.parametrize("seed", range(3))
+def test_a_counter_of_rare_rows_is_averaged_although_workers_agree_by_chance(target, seed):
+    counts = (torch.rand(60, 3, generator=torch.Generator().manual_seed(seed)) < 0.3).long()
+    counts[:3] = torch.tensor([[0, 0, 0], [0, 0, 0], [1, 2, 3]])
+
+    def create_program(index):
+        def run_body(position):
+            getattr(program.module, target).add_(counts[position, index])
+            program.module.weight.grad = torch.ones(3)
+
+        (program := Program(target)).loop.run_body = run_body
+        return program
+
+    programs = list(map(create_program, range(3)))
+    run_in_lockstep(programs, len(counts))
+
+    expected = 1 + counts.sum() / 3 if target == "mask" else 8 + counts.median(1).values.sum()
+    torch.testing.assert_close(getattr(programs[0].module, target)[0], expected)
+    states = [program.loop.save_state() for program in programs]
+    assert all(state.is_exact for state in states) and len(set(map(encode_state, states))) == 1
+
+
+@pytest.mark.parametrize("target", ["mask", "weight"])
+def test_a_restore_erases_the_writes_that_depended_on_the_discarded_model(target):
+    def run_body(position):
+        if position % 3 == 0 and weight.min() < -1:
+            getattr(program.module, target).data[:3] = weight.detach() / 2
+        weight.grad = torch.full([3], slope)
+
+    program, slope = Program(target), 4.0
+    weight, program.loop.run_body = program.module.weight, run_body
+    first_state, *_ = program.run_rounds(range(20))
+    slope = 0.0
+
+    program.loop.load_state(first_state)
+    program.run_rounds(range(1, 20))
+
+    assert (program.module.mask == 1).all()
+    torch.testing.assert_close(weight.detach(), torch.full([3], 0.6))
+
+
+def test_a_buffer_write_from_before_the_upgrade_is_not_repeated():
+    *_, state = Program("mask").run_rounds(range(9))
+    # Release 0.6.0 recorded none of these for a write to a buffer.
+    content = decode_content(state.optimizer_parts, torch.device("cpu"))
+    for key in ("remainder", "has_ever_written", "may_edit_after_step", "write_kinds"):
+        del content[key]
+
+    program = Program("mask", state=replace(state, optimizer_parts=encode_content(content)))
+    program.run_rounds(range(9, 12))
+
+    program.assert_plain_result(12)
 
 
 def test_a_rate_cut_of_discarded_rounds_is_not_applied_again():
@@ -207,3 +267,21 @@ def test_an_edit_behind_an_undeclared_flag_applies_again_beside_loop_state():
     for position in range(1, 12):
         loop.run_round(position)
         assert sgd.param_groups[0]["lr"] == (0.05 if position >= WRITE_ROUND else 0.1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they may depend on the model")
+def test_several_writes_behind_undeclared_flags_apply_again_after_a_restore():
+    def run_body(position):
+        if position in milestones:
+            program.module.mask[milestones.pop(position)] = 0
+        program.module.weight.grad = torch.full([3], slope)
+
+    program, milestones, slope = Program("mask"), {4: 0, 8: 1}, 1.0
+    program.loop.run_body = run_body
+    first_state, *_ = program.run_rounds(range(12))
+    slope = 2.0
+
+    program.loop.load_state(first_state)
+    program.run_rounds(range(1, 12))
+
+    assert program.module.mask[:3].tolist() == [0, 0, 1]

@@ -332,7 +332,9 @@ class LoopLearner:
             yield from self._run_body(body._replace(position=body.position - 1), settings)
         else:
             first = yield from self._run_body(body, settings)
-            if not first.has_written and (first.edits or body.position > 1):
+            # The job does not know of a flag that the loop had under an earlier release.
+            may_have_flag = first.result.reads_round and first.result.loops_until_finished
+            if not first.has_written and (first.edits or (body.position > 1 and not may_have_flag)):
                 return first
         self._replica.load_state(snapshot)
         return (yield from self._run_body(body, settings))

@@ -22,8 +22,9 @@ _REPORTED_ROUND_COUNT = 2
 
 @dataclass(slots=True)
 class _Write:
-    """`samples` has a value from before the write for each name, and `values` the results."""
+    """`samples` are those of all parameters before the write, and `values` are its results."""
 
+    names: set[str]
     samples: dict[str, bytes]
     values: dict[str, Tensor]
     loop_state: Settings
@@ -38,6 +39,8 @@ class WriteHistory:
         self._replica = replica
         self._writes: dict[int, _Write] = {}
         self._continuous_names: set[str] = set()
+        # The first two rounds that have written each tensor.
+        self._positions: dict[str, list[int]] = {}
         # The latest round and what it has written.
         self._position: int | None = None
         self._names: set[str] = set()
@@ -47,7 +50,7 @@ class WriteHistory:
         return self._writes[position].kind if position in self._writes else 0
 
     def prevents_restore(self, position: int) -> bool:
-        """Return whether the rounds before `position` have a write that a repeat would refuse."""
+        """Return whether the rounds before `position` have a write that a repeat could lack."""
         writes = map(self._writes.get, range(position - _REPORTED_ROUND_COUNT, position))
         return any(write and not write.is_repeatable for write in writes)
 
@@ -78,7 +81,8 @@ class WriteHistory:
     def find_omitted_values(self, position: int) -> dict[str, Tensor]:
         """Return the results of the round's earlier write that the model and the body lack.
 
-        Raise InputError if a tensor has changed since, so that its result does not apply.
+        On another model, a write that depends on the model can rightly be absent. Only a tensor's
+        single write is then taken for that of a flag. Raise InputError if that cannot be assigned.
         """
         replica, write = self._replica, self._writes.get(position)
         if not write or position in replica.write_kinds:
@@ -86,30 +90,42 @@ class WriteHistory:
         # Unlike a parameter, a buffer keeps only what the last body has written.
         buffer_names = self._list_names(write) & replica.flat_module.get_buffers().keys()
         names = (self._omitted_names | buffer_names) - replica.written_samples.keys()
+        if names and write.samples != (samples := self._read_samples()):
+            recurring_names = {name for name in names if len(self._positions[name]) > 1}
+            names -= recurring_names
+            write.names -= recurring_names
         for name in sorted(names):
-            if name not in write.values or write.samples[name] != replica.read_sample(name):
+            if name not in write.values or write.samples.get(name) != samples.get(name):
                 raise InputError(
                     f"round {position} is repeated, but the loop does not write {name!r} again; "
-                    "run the program again to resume, and keep the flag of that write in loop_state"
+                    "run the program again to resume. If a flag prevents that write, keep it in "
+                    "loop_state"
                 )
         return {name: write.values[name] for name in names}
+
+    def _read_samples(self) -> dict[str, bytes]:
+        """Return those from before the last body."""
+        samples, written = self._replica.read_samples(), self._replica.written_samples
+        return {name: written.get(name, sample) for name, sample in samples.items()}
 
     def _add_write(self, position: int, names: set[str], loop_state: Settings) -> None:
         tensors = self._replica.get_written_tensors()
         is_trained = OPTIMIZER_STATE_NAME in names or any(tensors[n].requires_grad for n in names)
-        earlier = (write for key, write in self._writes.items() if key < position)
-        is_first = all(names.isdisjoint(write.samples) for write in earlier)
+        is_first = all(min(self._positions.get(name, [position])) >= position for name in names)
+        for name in names:
+            self._positions[name] = sorted({*self._positions.get(name, ()), position})[:2]
         self._writes[position] = _Write(
-            {name: self._replica.written_samples[name] for name in names},
+            names,
+            self._read_samples(),
             {name: tensors[name].detach().clone() for name in names & tensors.keys()},
             loop_state,
             FIRST_WRITE if is_first else LATER_WRITE,
-            is_repeatable=bool(loop_state) or not is_trained,
+            is_repeatable=bool(loop_state) or (is_first and not is_trained),
         )
         for write in list(self._writes.values())[:-_MAX_COPY_COUNT]:
-            write.values.clear()
+            write.values, write.samples = {}, {}
         if len(self._writes) > MAX_WRITE_COUNT:
             del self._writes[next(iter(self._writes))]
 
     def _list_names(self, write: _Write) -> set[str]:
-        return write.samples.keys() - self._continuous_names
+        return write.names - self._continuous_names

@@ -7,7 +7,8 @@ clip's norm. The rest, and the change of an integer buffer, is the workers' medi
 journal/pytorch-on-trees.md compares the alternatives.
 
 A mean has a late worker's change in the wrong round, or twice. So a loop's workers report the
-digest of a buffer that begins to change, and keep their own value if most have the same digest.
+digest of a changed buffer, and keep their own value if most have the same digest. A buffer whose
+change has once differed between the workers is a statistic, and takes the mean from then on.
 """
 
 from collections.abc import Collection, Mapping
@@ -32,6 +33,8 @@ _MAX_ENCODED_CHANGE = 32.0
 _MIN_VARIANCE = 1e-5
 _MAX_REMAINDER_COUNT = MAX_NUMBER_COUNT // 2
 _DIGEST_BYTES = 16
+# A total can count in this many steps after its own, with `tracking.overlap`.
+_LATE_STEP_COUNT = 5
 
 
 class SharedBuffers:
@@ -48,10 +51,11 @@ class SharedBuffers:
         self._median_names = set(names[: np.searchsorted(sizes, _MAX_REMAINDER_COUNT, "right")])
         # As for a parameter, every worker must make the same writes to these.
         self._written_names = self._initial.keys() - self._median_names
-        # The last step has moved these by the mean or the median.
+        self._statistic_names: set[str] = set()
+        # These have no digest in the next step either, because the last one has averaged them.
         self._averaged_names = set(self._values)
-        # The latest change of these was equal on most workers.
-        self._assigned_names: set[str] = set()
+        # The steps in which a late total can still have an equal write to each.
+        self._late_step_counts: dict[str, int] = {}
 
     def list_bounded_tables(self) -> list[Tensor]:
         return [table.weight for table in self._bounded_tables]
@@ -63,8 +67,10 @@ class SharedBuffers:
         }
 
     def copy_new_values(self) -> dict[str, Tensor]:
-        """Return the buffers that the body has changed, unless the last step has averaged them."""
-        names = self._values.keys() - self._averaged_names - self._written_names
+        """Return the buffers that the body has changed, unless they take the mean."""
+        names = (
+            self._values.keys() - self._statistic_names - self._averaged_names - self._written_names
+        )
         buffers = self._flat_module.get_buffers() if names else {}
         return {
             name: buffers[name].detach().clone()
@@ -117,14 +123,18 @@ class SharedBuffers:
         remainders: Mapping[str, list[float]],
         digests: Mapping[str, list[int]],
         new_values: Mapping[str, Tensor],
-    ) -> bool:
+        *,
+        is_first_step: bool,
+    ) -> None:
         """Apply the mean and the median of `encode_changes`, and clear the buffers' gradient.
 
-        Return False if `new_values` lacks a value on which most workers agree, as `digests` show.
+        A worker whose `new_values` lack an agreed value differs until it loads the next checkpoint.
         """
         means = self.dense_layout.split_vector(gradient) if self._values else {}
         agreed_names = list_agreed_names(digests)
-        self._assigned_names = (self._assigned_names - digests.keys()) | agreed_names
+        late_counts = {n: count for n, count in self._late_step_counts.items() if n not in digests}
+        self._late_step_counts = {n: count - 1 for n, count in late_counts.items() if count > 1}
+        self._late_step_counts |= dict.fromkeys(agreed_names, _LATE_STEP_COUNT)
         results, self._averaged_names = {}, set()
         for name, values in self._values.items():
             step: Any = np.reshape(remainders[name], values.shape) if name in remainders else 0
@@ -134,17 +144,19 @@ class SharedBuffers:
                 means[name][...] = 0
             if name in new_values and digests.get(name) == encode_digest(new_values[name]):
                 results[name] = new_values[name].numpy(force=True).copy()
-                agreed_names.discard(name)
-            elif name in self._assigned_names and name not in digests:
+            elif name in late_counts:
                 results[name] = values
             else:
                 # A repeated change can overshoot, and a negative variance makes every score NaN.
                 step = np.minimum(step, values) if name.endswith("running_var") else step
                 results[name] = np.asarray(values - step).astype(values.dtype)
-                self._averaged_names.update([name] * bool(np.any(step)))
+                if name not in agreed_names and np.any(step):
+                    self._averaged_names.add(name)
         self._values = results
+        # The first step has no digests, so it shows no difference between the workers.
+        if not is_first_step:
+            self._statistic_names |= self._averaged_names
         self.restore_buffers()
-        return not agreed_names
 
     def renormalize_rows(self, gradients: Mapping[Tensor, Tensor]) -> None:
         """Apply `max_norm` to the rows that any worker has looked up."""
@@ -166,7 +178,8 @@ class SharedBuffers:
         return {
             "integer_buffers": changed,
             "averaged_buffers": sorted(self._averaged_names),
-            "assigned_buffers": sorted(self._assigned_names),
+            "statistic_buffers": sorted(self._statistic_names),
+            "late_step_counts": sorted(self._late_step_counts.items()),
         }
 
     def load_content(self, content: dict[str, Any]) -> None:
@@ -174,7 +187,8 @@ class SharedBuffers:
         for name, initial in self._initial.items():
             buffers[name].data.copy_(changed.get(name, torch.from_numpy(initial)))
         self._averaged_names = set(content.get("averaged_buffers", self._values))
-        self._assigned_names = set(content.get("assigned_buffers", ()))
+        self._statistic_names = set(content.get("statistic_buffers", ()))
+        self._late_step_counts = dict(content.get("late_step_counts", ()))
         self.record_values()
 
     def _compute_scale(self, name: str) -> FloatVector:

@@ -10,7 +10,7 @@ body changes either travels in a `Report`, or is a write that every worker makes
     may_edit_after_step, write_kinds, tensors and buffer_names (for an export)   (`Replica`)
     position, scheduler_types, initial_settings, settings, edits, last_edit      (`Schedule`)
     optimizer_types, states, extras, attributes, medians                         (`OptimizerState`)
-    integer_buffers, averaged_buffers, assigned_buffers                          (`SharedBuffers`)
+    integer_buffers, averaged_buffers, statistic_buffers, late_step_counts       (`SharedBuffers`)
 
 If the job uses gradmesh's own optimizer, the state of that follows, and may also stand alone.
 
@@ -115,7 +115,7 @@ class Replica:
         has_ever_written: Whether the report of any step had `has_written` or `buffer_digests`.
         has_written: Whether a body has changed a parameter or the optimizer since the last step.
         write_kinds: Those of the latest occasional writes that the model has, by round.
-        written_samples: The earlier `read_sample` of each name that the last body has written.
+        written_samples: What the last body has written, each parameter with its earlier sample.
         may_edit_after_step: That of the last step's report.
         rate_factor: Multiplies every learning rate during the optimizers' step.
     """
@@ -175,9 +175,9 @@ class Replica:
         self.program.write_values(settings)
         self.gradient_sum.clear_sum()
 
-    def read_sample(self, name: str) -> bytes:
-        """Return some values of a parameter. The result is empty for any other name."""
-        return self._checks.split_samples(self._samples).get(name, b"")
+    def read_samples(self) -> dict[str, bytes]:
+        """Return some values of each parameter."""
+        return self._checks.split_samples(self._samples)
 
     def get_written_tensors(self) -> dict[str, Tensor]:
         """Return the module's tensors, with the new values of buffers that the body has changed."""
@@ -334,9 +334,8 @@ class Replica:
         self.schedule.start_step(step.position, report.edits, is_first_iteration=is_first)
         self._assign_rates(report, step.position)
         self._optimizer_state.assign_numbers(report.numbers)
-        self.is_exact &= self._buffers.apply_changes(
-            step.gradient, report.remainders, report.buffer_digests, new_buffers
-        )
+        changes = step.gradient, report.remainders, report.buffer_digests, new_buffers
+        self._buffers.apply_changes(*changes, is_first_step=not self.step_count)
         # A single worker can set any bit of the usage.
         indexes = [
             index
