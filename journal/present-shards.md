@@ -16,6 +16,9 @@ extreme growth factors as there can be attackers are clamped. My first version l
 **A wrong guess.** I refused a shard if more than half of the four sampled files were equal. My own test then failed once: samples of two nearly equal sets of files can share
 only one. Where only two samples can be compared, one common file now suffices.
 
+A later independent test found that my first version took equal S3 URLs at different endpoints for one shard, and that a revocation waited for the storage of its worker.
+The reports now decide between equal IDs, a removal reads no shard, and only a directory with a unique ID is read on the operator's machine.
+
 The tests are in `tests/client/test_present_shards.py`.
 
 **Cost.** A report of a directory shard has about 100 more bytes, and every job now sends reports. A stopped job with row weighting reads its local shards for an addition.

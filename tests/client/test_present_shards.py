@@ -11,15 +11,18 @@ from msgspec.structs import replace
 import gradmesh
 from gradmesh.client import present_shards
 from gradmesh.client.cluster import Cluster, open_cluster
-from gradmesh.client.member_shards import UNKNOWN_SHARD, scale_row_count
-from gradmesh.client.members import add_member
+from gradmesh.client.member_shards import UNKNOWN_SHARD, check_shard_is_unused, scale_row_count
+from gradmesh.client.members import add_member, remove_member, update_member
 from gradmesh.client.present_shards import PresentShard
-from gradmesh.data.shard_fingerprint import compute_shard_fingerprint
+from gradmesh.data.shard_fingerprint import FileDigest, compute_shard_fingerprint
+from gradmesh.data.shard_id import ShardLocation
 from gradmesh.data.shards import list_data_files
 from gradmesh.monitoring.quality import WorkerReport
-from gradmesh.provisioning.kit import load_kit
+from gradmesh.provisioning.kit import Kit, SignedShard, load_kit
+from gradmesh.provisioning.shard_identity import has_row_digest
 from tests.launcher.test_changed_runs import list_shards
 from tests.provisioning.test_deployment import create_site, start_worker, wait_for_members
+from tests.provisioning.test_shard_identity import check_shard
 from tests.worker.jobs import provision_weight_job
 from tests.worker.test_kit_commands import read_final_weights
 from tests.workspace import ENDLESS_ROUNDS, HOLD_SECONDS, TRAIN, wait_until
@@ -178,3 +181,71 @@ def test_a_deployed_worker_opens_its_updated_shard_or_exits(workspace):
     wait_for_members(workspace, [0, 1, 2])
     weights = read_final_weights(workspace, workers)
     np.testing.assert_allclose(weights, [1 / 3, 0, 0, 1 / 3, 1 / 3], atol=0.01)
+
+
+def start_with_shard(path):
+    """Check the shard as worker 0 does at its start."""
+    kit = load_kit(KITS)
+    arguments = (
+        kit.manifest,
+        kit.manifest.job.data,
+        Path(path),
+        kit.get_signed_shards()[0].row_digest,
+    )
+    return check_shard(0, path, has_signed_rows=lambda: has_row_digest(*arguments))
+
+
+@pytest.fixture
+def started_directory(workspace):
+    create_directory_job(workspace, create_site(workspace, 3))
+    write_days(workspace, "shards/0", 0, range(6), 200)
+    gradmesh.provision_job("job.toml", "kits")
+    start_with_shard("shards/0")
+
+
+@pytest.mark.usefixtures("started_directory")
+def test_the_old_shard_is_refused_although_it_has_every_file_of_the_updated_one():
+    shutil.copytree("shards/0", "subset")
+    Path("subset/2.csv").unlink()
+    gradmesh.write_statistics("job.toml", "subset", "subset.json")
+    update_member(KITS, 0, statistics_path=Path("subset.json"))
+    with pytest.raises(gradmesh.InputError, match="`members update` has signed"):
+        start_with_shard("shards/0")
+
+    Path("shards/0/2.csv").unlink()
+    assert start_with_shard("shards/0") == []
+
+
+@pytest.mark.usefixtures("started_directory")
+def test_a_shard_may_be_copied_after_an_update_of_its_own_directory(workspace):
+    write_days(workspace, "shards/0", 0, range(3, 9), 200)
+    update_member(KITS, 0, data_path=Path("shards/0"))
+    write_days(workspace, "copy", 0, [5, 20, 21, 22], 200)
+    assert start_with_shard("copy") == []
+
+
+@pytest.mark.usefixtures("started_directory")
+def test_an_unreadable_shard_of_a_member_blocks_no_change(workspace, monkeypatch):
+    workspace.write_file("shards/0/day=1/_temporary/0/part.csv", "")
+    workspace.write_unit_shard("shards/0/day=1/part.csv", 0, COLUMN_COUNT)
+    write_days(workspace, "new", 3, range(2), 200)
+    add_member(KITS, data_path=Path("new"))
+    monkeypatch.setattr(present_shards, "find_local_shard", None)
+    remove_member(KITS, 0, "revoke")
+    assert load_kit(KITS).create_membership().members.keys() == {1, 2, 3}
+
+
+def test_reports_tell_shards_with_one_url_apart(workspace, monkeypatch):
+    provision_weight_job(workspace, 2, 10)
+    location, digests = ShardLocation("s3://bucket/rows"), [FileDigest(9, name) for name in "abc"]
+    signed_shards = dict.fromkeys(range(2), SignedShard((), location, ""))
+    monkeypatch.setattr(Kit, "get_signed_shards", lambda _: signed_shards)
+    others = {index: PresentShard((digests[index],), 2, None) for index in range(2)}
+
+    def check_digest(digest):
+        shard = replace(UNKNOWN_SHARD, location=location, fingerprint=(digest,))
+        check_shard_is_unused(open_cluster(KITS), shard, None, others)
+
+    check_digest(digests[2])
+    with pytest.raises(gradmesh.InputError, match="worker 1"):
+        check_digest(digests[1])

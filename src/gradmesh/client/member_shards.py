@@ -7,7 +7,6 @@ from functools import partial
 from pathlib import Path
 
 import numpy as np
-from msgspec.structs import replace
 
 from gradmesh.client.cluster import Cluster
 from gradmesh.client.present_shards import PresentShard
@@ -15,12 +14,12 @@ from gradmesh.client.run_directory import RunDirectory
 from gradmesh.data.merged_statistics import CLIP_LIMIT
 from gradmesh.data.reader import encode_file
 from gradmesh.data.shard_fingerprint import compute_shard_fingerprint, find_digests
-from gradmesh.data.shard_id import DIRECTORY_ID_PREFIX
+from gradmesh.data.shard_id import TABLE_ID_PREFIX
 from gradmesh.data.shards import find_shared_path, list_data_files
-from gradmesh.data.statistics import ShardStatistics, compute_statistics
+from gradmesh.data.statistics import ShardStatistics
 from gradmesh.errors import InputError
 from gradmesh.paths import path_exists
-from gradmesh.provisioning.shard_identity import compute_row_digest
+from gradmesh.provisioning.shard_identity import compute_row_digest, compute_shard_statistics
 from gradmesh.provisioning.statistics_file import read_statistics
 
 UNKNOWN_SHARD = ShardStatistics(path="", row_count=0, positive_count=0, columns={})
@@ -38,7 +37,7 @@ def describe_shard(
             _check_shard_is_new(cluster, cluster.run, index, data_path)
         encode = partial(encode_file, encoding=manifest.encoding, config=cluster.job.data)
         if sum(len(batch.labels) for file in list_data_files(data_path) for batch in encode(file)):
-            return compute_shard_statistics(cluster, data_path)
+            return compute_shard_statistics(cluster.kit.manifest, cluster.job.data, data_path)
     elif cluster.run is not None:
         raise InputError("--data is missing; a run needs the path of the new worker's shard")
     elif statistics_path is not None:
@@ -54,20 +53,6 @@ def describe_shard(
     elif manifest.job.data.weighting == "rows":
         raise InputError('data.weighting = "rows" needs a row count; pass --statistics or --data')
     return UNKNOWN_SHARD
-
-
-def compute_shard_statistics(cluster: Cluster, path: Path) -> ShardStatistics:
-    """A manifest without `row_digests` is from a release that accepted more kinds of values."""
-    manifest = cluster.kit.manifest
-    if any(manifest.row_digests):
-        return compute_statistics(path, cluster.job.data)
-    numeric_names = tuple(feature.name for feature in manifest.encoding.numeric_features)
-    key_names = tuple(feature.name for feature in manifest.encoding.categorical_features)
-    config, names = (
-        replace(cluster.job.data, categorical=key_names, numeric=numeric_names),
-        manifest.encoding.get_column_names(),
-    )
-    return compute_statistics(path, config, allows_merged_keys=True, column_names=names)
 
 
 def _check_shard_is_new(
@@ -97,7 +82,9 @@ def check_rows_are_new(cluster: Cluster, own_index: int, shard: ShardStatistics)
         if not digest and cluster.run and cluster.kit.get_row_count(index) == shard.row_count:
             path = cluster.run.find_shard(index)
             if path_exists(path):
-                digest = compute_row_digest(compute_shard_statistics(cluster, path))
+                digest = compute_row_digest(
+                    compute_shard_statistics(cluster.kit.manifest, cluster.job.data, path)
+                )
         if digest == new_digest and index != own_index:
             raise InputError(
                 f"{shard.path} has the same rows as the shard of worker {index}; name another "
@@ -120,11 +107,10 @@ def check_shard_is_unused(
         overlap = other.measure_overlap(shard, data_path)
         # Two samples of one directory, from different days, may have only one file in common.
         is_used = (overlap or 0) > (0.5 if data_path or other.path else 0)
-        if index in owners and not shard.location.id.startswith(DIRECTORY_ID_PREFIX):
-            is_used = True
-        elif index in owners:
-            # Machines from one disk image can have directories with equal IDs and other files.
-            is_used = owners == [index] if overlap is None else overlap > 0
+        if index in owners:
+            # Disk images, copies of a table, and sites with their own object stores share IDs.
+            is_table = shard.location.id.startswith(TABLE_ID_PREFIX)
+            is_used = bool(overlap) or (owners == [index] and (overlap is None or is_table))
         if is_used:
             raise InputError(
                 f"{shard.path} is the shard of worker {index}, or most of it; name another shard, "
@@ -202,7 +188,9 @@ def scale_row_count(
 def _count_present_rows(cluster: Cluster, shard: PresentShard) -> int | None:
     with suppress(InputError):
         if shard.row_count is None and shard.path:
-            return compute_shard_statistics(cluster, shard.path).row_count
+            return compute_shard_statistics(
+                cluster.kit.manifest, cluster.job.data, shard.path
+            ).row_count
     return shard.row_count
 
 

@@ -23,12 +23,11 @@ from gradmesh.client.member_shards import (
     check_objective_weight,
     check_rows_are_new,
     check_shard_is_unused,
-    compute_shard_statistics,
     describe_shard,
     find_predecessor,
     scale_row_count,
 )
-from gradmesh.client.present_shards import PresentShard, describe_present_shards
+from gradmesh.client.present_shards import PresentShard, describe_present_shards, fetch_fingerprints
 from gradmesh.client.removals import list_members_with_rows, plan_removal
 from gradmesh.data.statistics import ShardStatistics
 from gradmesh.errors import InputError, prefix_errors
@@ -41,6 +40,7 @@ from gradmesh.provisioning.kit import (
     write_kit,
 )
 from gradmesh.provisioning.profiles import describe_added_member
+from gradmesh.provisioning.shard_identity import compute_shard_statistics
 from gradmesh.provisioning.shard_splits import find_split_shards
 from gradmesh.provisioning.topology import check_connectivity, parse_address
 from gradmesh.storage.files import write_atomically
@@ -142,7 +142,7 @@ def _update_split_shards(
     paths = {i: p for i in others if cluster.run and path_exists(p := cluster.run.find_shard(i))}
     for other_index, path in find_split_shards(shard.fingerprint, data_path, others, paths).items():
         member = cluster.membership.members[other_index]
-        remainder = compute_shard_statistics(cluster, path)
+        remainder = compute_shard_statistics(cluster.kit.manifest, cluster.job.data, path)
         if not remainder.row_count:
             raise InputError(f"{path} has no rows left; remove worker {other_index} first")
         kit = _sign_update(cluster, authority, member, remainder)
@@ -190,9 +190,9 @@ def _sign_removals(
     _check_rows_remain(cluster, indexes, action)
     waived = plan_removal(cluster, indexes, is_revocation=action == "revoke")
     # A successor is recognized by these files, because the signed ones may have expired.
-    shards = describe_present_shards(cluster, indexes, needs_all=False)
+    fingerprints = fetch_fingerprints(cluster)
     for member in members:
-        shard = replace(UNKNOWN_SHARD, fingerprint=shards[member.index].fingerprint)
+        shard = replace(UNKNOWN_SHARD, fingerprint=fingerprints.get(member.index, ()))
         waived_indexes = waived if member is members[-1] else ()
         kit = sign_amendment(kit, authority, action, member, shard, waived_indexes=waived_indexes)
     if action == "remove":

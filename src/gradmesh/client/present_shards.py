@@ -1,6 +1,8 @@
 """The members' shards as they are now. The signed ones may have grown, or their files expired."""
 
+from collections import Counter
 from collections.abc import Collection
+from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
 
@@ -16,8 +18,10 @@ from gradmesh.data.shard_fingerprint import (
     compute_shard_fingerprint,
     find_digests,
 )
+from gradmesh.data.shard_id import DIRECTORY_ID_PREFIX
 from gradmesh.data.shards import list_data_files
 from gradmesh.data.statistics import ShardStatistics
+from gradmesh.errors import GradmeshError
 from gradmesh.monitoring.quality import WorkerReport
 from gradmesh.paths import is_directory, path_exists
 from gradmesh.protocol import count_attackers
@@ -38,10 +42,12 @@ class PresentShard(NamedTuple):
     def measure_overlap(self, shard: ShardStatistics, data_path: Path | None) -> float | None:
         """Return the part of the sampled files that `shard` has too, or None without a sample."""
         fingerprint, overlap = self.fingerprint, 0.0
-        if self.path and is_directory(self.path):
-            files = list_data_files(self.path)
-            overlap = compute_overlap(shard.fingerprint, find_digests(files, shard.fingerprint))
-            fingerprint = compute_shard_fingerprint(files)
+        # The state of a member's storage must not block a change that concerns another shard.
+        with suppress(GradmeshError):
+            if self.path and is_directory(self.path):
+                files = list_data_files(self.path, errors={})
+                overlap = compute_overlap(shard.fingerprint, find_digests(files, shard.fingerprint))
+                fingerprint = compute_shard_fingerprint(files)
         if not fingerprint:
             return None
         digests = set(shard.fingerprint)
@@ -51,22 +57,30 @@ class PresentShard(NamedTuple):
         return max(overlap, compute_overlap(fingerprint, digests))
 
 
-def describe_present_shards(
-    cluster: Cluster, indexes: Collection[int], *, needs_all: bool = True
-) -> dict[int, PresentShard]:
-    """Without `needs_all`, few workers are asked, so that no dead one delays a revocation."""
-    reports, run, shards = _fetch_reports(cluster, needs_all=needs_all), cluster.run, {}
-    signed_shards = cluster.kit.get_signed_shards(with_former_members=True)
+def describe_present_shards(cluster: Cluster, indexes: Collection[int]) -> dict[int, PresentShard]:
+    reports, shards = _fetch_reports(cluster, needs_all=True), {}
+    signed_shards = cluster.kit.get_signed_shards()
+    id_counts = Counter(shard.location.id for shard in signed_shards.values())
     for index in indexes:
-        path = run.find_shard(index) if run else find_local_shard(signed_shards[index])
+        path, shard_id = None, signed_shards[index].location.id
+        if cluster.run:
+            path = cluster.run.find_shard(index)
+        # Any other ID can also be that of another shard, on this machine or at its S3 endpoint.
+        elif shard_id.startswith(DIRECTORY_ID_PREFIX) and id_counts[shard_id] == 1:
+            path = find_local_shard(signed_shards[index])
         report = reports.get(index, WorkerReport(index, 0))
-        digests = report.files.digests if report.files else ()
-        shards[index] = PresentShard(
-            tuple(FileDigest(*item) for item in digests),
-            report.row_count,
-            path if path and path_exists(path) else None,
-        )
+        path = path if path and path_exists(path) else None
+        shards[index] = PresentShard(_get_fingerprint(report), report.row_count, path)
     return shards
+
+
+def fetch_fingerprints(cluster: Cluster) -> dict[int, ShardFingerprint]:
+    """This asks few workers and reads no shard, so that nothing delays a revocation."""
+    return {i: _get_fingerprint(r) for i, r in _fetch_reports(cluster, needs_all=False).items()}
+
+
+def _get_fingerprint(report: WorkerReport) -> ShardFingerprint:
+    return tuple(FileDigest(*item) for item in report.files.digests) if report.files else ()
 
 
 def _fetch_reports(cluster: Cluster, *, needs_all: bool) -> dict[int, WorkerReport]:

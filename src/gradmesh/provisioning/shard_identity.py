@@ -5,13 +5,15 @@ journal/shard-identity.md compares the alternatives.
 
 import logging
 import os
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from contextlib import suppress
 from pathlib import Path
 
 import msgspec
 import xxhash
 from msgspec import Struct
 
+from gradmesh.data.config import DataConfig
 from gradmesh.data.files import translate_read_errors
 from gradmesh.data.growing_shard import EventWriter, has_trained_file
 from gradmesh.data.profiling import ColumnStatistics
@@ -22,12 +24,19 @@ from gradmesh.data.shard_fingerprint import (
     compute_shard_fingerprint,
     find_digests,
 )
-from gradmesh.data.shard_id import TABLE_ID_PREFIX, read_shard_id, read_volume_id
+from gradmesh.data.shard_id import (
+    DIRECTORY_ID_PREFIX,
+    TABLE_ID_PREFIX,
+    read_shard_id,
+    read_volume_id,
+)
 from gradmesh.data.shards import list_data_files
-from gradmesh.data.statistics import ShardStatistics
+from gradmesh.data.statistics import ShardStatistics, compute_statistics
 from gradmesh.errors import InputError
 from gradmesh.paths import read_file
 from gradmesh.provisioning.kit import SignedShard
+from gradmesh.provisioning.manifest import Manifest
+from gradmesh.provisioning.statistics_file import omit_private_values
 from gradmesh.storage.files import write_atomically
 
 _RECORD_FILE_NAME = "shard-identity.json"
@@ -40,7 +49,7 @@ class ShardRecord(Struct, frozen=True):
         path: Without symbolic links.
         accepted_digests: The signed digests that it matched, also those of other workers.
         shard_id: See `read_shard_id`.
-        signed_fingerprint: The worker's signed one at that start. 0.6.0 and earlier have none.
+        signed_digest: That of the worker's signed shard at that start. 0.6.0 and earlier have none.
         volume_id: See `read_volume_id`. 0.6.0 and earlier have 0.
     """
 
@@ -48,7 +57,7 @@ class ShardRecord(Struct, frozen=True):
     fingerprint: ShardFingerprint = ()
     accepted_digests: frozenset[FileDigest] = frozenset()
     shard_id: str = ""
-    signed_fingerprint: ShardFingerprint | None = None
+    signed_digest: str | None = None
     volume_id: int = 0
 
 
@@ -73,37 +82,36 @@ def check_own_shard(
     write_event: EventWriter,
     *,
     accept_new_data: bool = False,
+    has_signed_rows: Callable[[], bool] = lambda: False,
 ) -> ShardRecord:
     """Reject `path` unless it is the shard of worker `index`.
 
     Args:
         accept_new_data: Accept a shard that would be rejected, with a warning.
+        has_signed_rows: Reads the shard. It is called after an update, if `path` is the old shard.
     """
-    previous, files = _read_record(state_directory), list_data_files(path, errors={})
-    fingerprints = {i: shard.fingerprint for i, shard in shards.items()}
-    signed_fingerprint = fingerprints.get(index, ())
+    stored, files = _read_record(state_directory), list_data_files(path, errors={})
+    fingerprints, signed = {i: shard.fingerprint for i, shard in shards.items()}, shards.get(index)
+    signed_digest = signed and xxhash.xxh3_64_hexdigest(msgspec.json.encode(signed))
+    is_updated = stored.signed_digest not in (None, signed_digest) and signed is not None
+    is_updated &= not (signed and is_signed_directory(stored, signed))
     # After `members update`, the files of earlier starts no longer identify the shard.
-    is_updated = bool(signed_fingerprint) and previous.signed_fingerprint not in (
-        None,
-        signed_fingerprint,
-    )
-    if is_updated:
-        previous = ShardRecord(accepted_digests=previous.accepted_digests)
+    previous = ShardRecord(accepted_digests=stored.accepted_digests) if is_updated else stored
     signed_digests = frozenset().union(*fingerprints.values())
-    found_digests = find_digests(files, signed_digests.union(previous.fingerprint))
+    found_digests = find_digests(files, signed_digests.union(stored.fingerprint))
     record = ShardRecord(
         os.fsencode(path.resolve()),
         compute_shard_fingerprint(files),
         signed_digests & found_digests,
         shard_id := read_shard_id(path),
-        signed_fingerprint,
+        signed_digest,
         read_volume_id(path),
     )
     # Machines from one disk image can have directories with equal IDs.
     owners = [i for i, shard in shards.items() if shard_id and shard.location.id == shard_id]
     own_id = previous.shard_id or (shards[index].location.id if index in shards else "")
     has_own_id = index in owners or "" != shard_id == own_id
-    own_fingerprints = (signed_fingerprint, previous.fingerprint)
+    own_fingerprints = (fingerprints.get(index, ()), previous.fingerprint)
     own_overlap = max(compute_overlap(own, found_digests) for own in own_fingerprints)
     new_digests = found_digests - previous.accepted_digests
     other_overlap, other_index = max(
@@ -111,12 +119,20 @@ def check_own_shard(
         default=(0.0, index),
     )
     problem, is_accepted = "", accept_new_data
+    is_signed = signed is not None and is_signed_directory(record, signed)
+    if is_updated and not is_signed:
+        # The old shard can have every sampled file of the new one, as before a file's withdrawal.
+        is_old = (record.path, shard_id) == (stored.path, stored.shard_id) and bool(
+            shard_id or found_digests.issuperset(stored.fingerprint)
+        )
+        is_signed = has_own_id or own_overlap > 0.5
+        is_signed &= accept_new_data or not is_old or has_signed_rows()
     # Shards may have a file in common. Their parent directory has all files of each.
     if other_overlap > own_overlap or other_overlap == 1:
         problem = f"{path} has files of worker {other_index}, but the kit is for worker {index}"
     elif owners and not has_own_id and not own_overlap:
         problem = f"{path} is the shard of worker {owners[0]}, but the kit is for worker {index}"
-    elif is_updated and own_overlap <= 0.5 and not has_own_id:
+    elif is_updated and not is_signed:
         problem = f"{path} is not the shard that `members update` has signed for worker {index}"
     elif any(own_fingerprints) and not own_overlap and not has_own_id:
         problem = f"{path} has none of the files that identify the shard of worker {index}"
@@ -139,6 +155,37 @@ def check_own_shard(
     if problem:
         write_event("shard_changed", f"{problem}; it is now this worker's shard", logging.WARNING)
     return record
+
+
+def is_signed_directory(record: ShardRecord, shard: SignedShard) -> bool:
+    """A copy of a table has the ID of the original, so its path counts too."""
+    location = shard.location
+    return "" != record.shard_id == location.id and (
+        location.id.startswith(DIRECTORY_ID_PREFIX) or record.path == location.path
+    )
+
+
+def compute_shard_statistics(manifest: Manifest, config: DataConfig, path: Path) -> ShardStatistics:
+    """A manifest without `row_digests` is from a release that accepted more kinds of values."""
+    if any(manifest.row_digests):
+        return compute_statistics(path, config)
+    numeric_names = tuple(feature.name for feature in manifest.encoding.numeric_features)
+    key_names = tuple(feature.name for feature in manifest.encoding.categorical_features)
+    config = msgspec.structs.replace(config, categorical=key_names, numeric=numeric_names)
+    names = manifest.encoding.get_column_names()
+    return compute_statistics(path, config, allows_merged_keys=True, column_names=names)
+
+
+def has_row_digest(manifest: Manifest, config: DataConfig, path: Path, row_digest: str) -> bool:
+    """`gradmesh statistics` has the job file's window, and omits the values of a tiny shard."""
+    for item in [config] if config == manifest.job.data else [config, manifest.job.data]:
+        with suppress(InputError):
+            shard = compute_shard_statistics(manifest, item, path)
+            if row_digest == compute_row_digest(shard) or row_digest == compute_row_digest(
+                omit_private_values(shard)
+            ):
+                return True
+    return False
 
 
 def is_same_shard(path: Path, shard: SignedShard, state_directory: Path) -> bool:

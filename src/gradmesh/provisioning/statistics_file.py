@@ -37,7 +37,7 @@ def write_statistics(job_path: Path, shard_path: Path, output_path: Path) -> Sha
     if output_path.suffix != ".json":
         raise InputError(f"{output_path}: the output is JSON; give it the suffix .json")
     config = load_job(job_path).data
-    statistics = _omit_small_distributions(compute_statistics(shard_path, config))
+    statistics = omit_private_values(compute_statistics(shard_path, config))
     statistics = _round_rare_weights(_round_rare_values(statistics))
     if not config.hash_key and any(c.kind == "categorical" for c in statistics.columns.values()):
         _logger.warning(
@@ -99,7 +99,7 @@ def read_statistics(
     return replace(content.statistics, path=str(path))
 
 
-def _omit_small_distributions(statistics: ShardStatistics) -> ShardStatistics:
+def omit_private_values(statistics: ShardStatistics) -> ShardStatistics:
     omitted = {
         name: replace(column, distribution=Distribution())
         for name, column in statistics.columns.items()

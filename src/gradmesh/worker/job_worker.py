@@ -31,6 +31,7 @@ from gradmesh.provisioning.manifest import Manifest
 from gradmesh.provisioning.profiles import describe_tensors
 from gradmesh.provisioning.shard_identity import (
     check_own_shard,
+    has_row_digest,
     matches_latest_start,
     save_shard_record,
 )
@@ -98,6 +99,7 @@ def run_worker(
         # A read-only or restored kit can lack amendments that the log has.
         logged_kit = dataclasses.replace(kit, signed_amendments=tuple(membership.signed_amendments))
         config = manifest.job.apply_overrides(membership.overrides).data
+        signed_shard = logged_kit.get_signed_shards(with_former_members=True)[index]
         shard_record = check_own_shard(
             data_path,
             index,
@@ -105,6 +107,9 @@ def run_worker(
             state_directory,
             event_log.write_event,
             accept_new_data=accept_new_data,
+            has_signed_rows=partial(
+                has_row_digest, manifest, config, data_path, signed_shard.row_digest
+            ),
         )
         role_row_count = find_role_row_count(logged_kit, index)
         roles = create_row_roles(manifest, role_row_count)
@@ -130,7 +135,6 @@ def run_worker(
                     f"{data_path} has no rows, but worker {index} was provisioned with "
                     f"{row_count:,}; mount or restore its shard, and start it again"
                 )
-            signed_shard = logged_kit.get_signed_shards(with_former_members=True)[index]
             has_signed_files = shard_record.accepted_digests.issuperset(signed_shard.fingerprint)
             if isinstance(shard, GrowingShard) and shard.has_history:
                 has_lost_rows = shard.has_recently_removed_files()
@@ -157,7 +161,7 @@ def run_worker(
                 learner = stack.enter_context(closing(scorer))
             if isinstance(shard, GrowingShard):
                 shard.start_scanning(manifest.job.data.rescan_seconds)
-            monitor = ShardMonitor(logged_kit, index, membership, shard_record.shard_id)
+            monitor = ShardMonitor(logged_kit, index, membership, shard_record)
             stack.callback(monitor.close)
             yield ShardLearner(
                 learner,

@@ -12,6 +12,7 @@ from gradmesh.errors import GradmeshError
 from gradmesh.monitoring.quality import FileSample
 from gradmesh.protocol import Membership
 from gradmesh.provisioning.kit import Kit, SignedShard
+from gradmesh.provisioning.shard_identity import ShardRecord, is_signed_directory
 from gradmesh.threads import DaemonExecutor
 
 
@@ -23,12 +24,12 @@ class ShardMonitor:
     """`kit` has the amendments with which the shard was opened. The node updates `membership`.
 
     Args:
-        shard_id: The result of `read_shard_id` for the opened shard.
+        record: That of the opened shard.
     """
 
-    def __init__(self, kit: Kit, index: int, membership: Membership, shard_id: str) -> None:
+    def __init__(self, kit: Kit, index: int, membership: Membership, record: ShardRecord) -> None:
         self._kit, self._index, self._membership = kit, index, membership
-        self._shard_id = shard_id
+        self._record = record
         self._opened_shard = self._signed_shard = self._get_signed_shard()
         self._executor = DaemonExecutor("fingerprint")
         self._sampler: weakref.ref[ShardSampler] | None = None
@@ -36,16 +37,16 @@ class ShardMonitor:
         self._is_sampling = False
 
     def is_shard_replaced(self) -> bool:
-        """The scans of a directory follow its files, so an equal ID needs no restart."""
+        """The scans of a directory follow its files, so its own update needs no restart."""
         membership, version = self._membership, len(self._kit.signed_amendments)
         if amendments := membership.amendments[version:]:
             signed_amendments = tuple(membership.signed_amendments)
             self._kit = dataclasses.replace(self._kit, signed_amendments=signed_amendments)
             if any(a.action == "update" and a.member.index == self._index for a in amendments):
                 self._signed_shard = self._get_signed_shard()
-        has_same_id = "" != self._shard_id == self._signed_shard.location.id
+        is_same = is_signed_directory(self._record, self._signed_shard)
         is_member = self._index in membership.members
-        return is_member and not has_same_id and self._signed_shard != self._opened_shard
+        return is_member and not is_same and self._signed_shard != self._opened_shard
 
     def get_file_sample(self, sampler: ShardSampler) -> FileSample | None:
         """Another thread reads the files of a new `sampler`, so the result can be an older one."""
