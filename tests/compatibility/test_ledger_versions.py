@@ -17,6 +17,8 @@ from gradmesh.errors import GradmeshError
 from gradmesh.protocol.progress.job_state import advance_job_state, create_job_state
 from gradmesh.protocol.progress.ledger import StepUpdate
 from gradmesh.protocol.progress.version4 import transitions
+from gradmesh.protocol.reduce.clip_state import encode_clip_state
+from gradmesh.protocol.wire.vectors import join_stripes
 from gradmesh.worker.event_log import read_event_messages
 from tests.compatibility.archives import (
     assert_resumed,
@@ -122,6 +124,20 @@ def test_commands_read_the_model_and_the_ledger_that_the_release_had(workspace, 
         assert worker.round >= paths[Path(f"run/workers/{worker.index}")]["round"]
     assert not audit.violations and not audit.altered_sums and not audit.relative_error
     assert read_files("run", "commits-*") == logs
+
+
+def test_the_calibrations_of_the_release_encode_to_their_signed_bytes(workspace):
+    """Each entry's header and each checkpoint's digest cover the five fields that it had."""
+    path = next(iter(extract_job("defended_run", RELEASE)))
+    content = encode_clip_state(read_durable_state(path).head.clip_state)
+    fields = msgspec.msgpack.decode(content)["calibration"]
+    stripes = [msgspec.msgpack.encode([[b"", 0, b"", fields[:5], [], b""], [3]]), b"abc"]
+
+    vector = join_stripes(stripes, ())
+
+    assert len(fields) == 5 and vector.list_stripes()[0] == stripes[0]
+    changed = msgspec.structs.replace(vector.calibration, predicted_rate=0.5)
+    assert msgspec.structs.replace(vector, calibration=changed).list_stripes()[0] != stripes[0]
 
 
 def test_a_replay_that_contradicts_a_signed_plan_is_refused(workspace, monkeypatch):

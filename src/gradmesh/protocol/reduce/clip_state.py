@@ -110,7 +110,8 @@ def advance_clip_state(state: ClipState, entry: Entry) -> ClipState:
 
 
 def encode_clip_state(state: ClipState) -> bytes:
-    return msgpack.encode(state)
+    calibration = state.calibration and state.calibration.list_hashed_fields()
+    return msgpack.encode(replace(state, calibration=calibration))
 
 
 def decode_clip_state(data: Buffer) -> ClipState:

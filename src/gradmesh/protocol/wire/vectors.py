@@ -7,7 +7,7 @@ from typing import Annotated
 
 import numpy as np
 from msgspec import Meta, Struct, msgpack
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 from numpy.typing import NDArray
 
 from gradmesh.arrays import BLOCK_SIZE, Buffer
@@ -29,7 +29,7 @@ MAX_RATE_FACTOR = 1024.0
 Shift = Annotated[int, Meta(ge=0, le=MAX_VECTOR_SHIFT)]
 
 
-class Calibration(Struct, frozen=True, array_like=True, omit_defaults=True):
+class Calibration(Struct, frozen=True, array_like=True):
     """What the clip needs to know about the model, as a mean over workers. No step uses it.
 
     Attributes:
@@ -54,6 +54,11 @@ class Calibration(Struct, frozen=True, array_like=True, omit_defaults=True):
     rate_factor: Annotated[float, Meta(ge=1 / MAX_RATE_FACTOR, le=MAX_RATE_FACTOR)] = 1.0
     min_loss: Annotated[float, Meta(ge=0)] = 0.0
     max_unit: Annotated[float, Meta(ge=0)] = 0.0
+
+    def list_hashed_fields(self) -> tuple[object, ...]:
+        """Omit the fields with defaults if all have those, as in the entries of 0.6.0."""
+        fields, defaults = astuple(self), self.__struct_defaults__
+        return fields[: -len(defaults)] if fields[-len(defaults) :] == defaults else fields
 
 
 class Rows(Struct, frozen=True, array_like=True, dict=True):
@@ -114,9 +119,9 @@ class Vector(Struct, frozen=True, array_like=True, dict=True):
     def list_stripes(self) -> list[Buffer]:
         """Return the encoding of all but the shares, then the parts of each share."""
         shares = self.share, *(rows.share for rows in self.tables)
-        outline = replace(
-            self, share=b"", tables=tuple(replace(rows, share=b"") for rows in self.tables)
-        )
+        tables = tuple(replace(rows, share=b"") for rows in self.tables)
+        calibration = self.calibration and self.calibration.list_hashed_fields()
+        outline = replace(self, share=b"", calibration=calibration, tables=tables)
         return [msgpack.encode((outline, list(map(len, shares)))), *_split_shares(shares)]
 
     @cached_property
