@@ -55,9 +55,14 @@ class RoundKeeper:
     def subtree(self) -> Subtree:
         parts = self._parts
         router = self.roles.router
+        inbox, lagging_mask = self.roles.inbox, router.lagging_mask
+        for sender in inbox.rejected_senders.intersection(router.children):
+            # The first wait lets the sender's workers find another parent.
+            subtree_mask = decode_mask(router.children[sender].state.subtree)
+            lagging_mask |= subtree_mask & ~inbox.context.present_mask
         return Subtree(
             router.subtree_mask,
-            router.lagging_mask | parts.training.is_lagging << parts.index,
+            lagging_mask | parts.training.is_lagging << parts.index,
             router.silent_mask & ~self.roles.recent_mask,
             router.rejoining_mask | parts.rejoin.is_active << parts.index,
         )

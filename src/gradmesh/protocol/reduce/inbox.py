@@ -38,6 +38,7 @@ class Inbox:
         started_at: When this worker got the round's entry, or entered the term.
         has_late_vote: Whether an own vote for an earlier round became durable in this one.
         pinned_mask: The workers that count only as children of the leader, for this term.
+        rejected_senders: Those whose latest push was invalid, in a defended job.
         revision: Rises whenever the result of `list_pushes` changes.
     """
 
@@ -57,6 +58,7 @@ class Inbox:
         self.history = SumHistory(index)
         self._unverified: dict[int, Push] = {}
         self._verified: dict[int, Push] = {}
+        self.rejected_senders: set[int] = set()
         self._own: tuple[Vote, Vector | None] = _NO_VOTE, None
         self._is_verifying = False
         self._path: Path = None
@@ -181,7 +183,10 @@ class Inbox:
                 self._emit(
                     Log("invalid_message", f"worker {push.sender}: {error}", is_warning=True)
                 )
+                if self.context.roster.is_defended:
+                    self.rejected_senders.add(push.sender)
             elif self._accepts_push(push):
+                self.rejected_senders.discard(push.sender)
                 self._verified[push.sender] = push
                 self._checker.receive_push(push, self.history)
                 self._count_votes(list_current_votes(self.context, [push]), now)
