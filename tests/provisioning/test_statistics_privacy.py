@@ -1,11 +1,15 @@
 """What a statistics file reveals about the rows of its site."""
 
+import os
+
 import numpy as np
 import pytest
 
 from gradmesh.data.reader import read_all
 from gradmesh.errors import InputError
+from gradmesh.provisioning.kit import load_kit, write_manifest
 from gradmesh.provisioning.preflight import check_job
+from gradmesh.provisioning.provision import provision_job
 from gradmesh.provisioning.statistics_file import write_statistics
 
 SECRETS = ("first secret of a job", "second secret of a job")
@@ -63,3 +67,19 @@ def test_values_of_a_tiny_shard_stay_at_its_site(tmp_path):
     assert "4321.625" not in text and "histogram" not in text
     [feature] = check_job(job_path, directory).manifest.encoding.numeric_features
     assert feature.center == pytest.approx(149.125)
+
+
+@pytest.mark.parametrize(("secret", "is_private"), [(None, False), (SECRETS[0], True)])
+def test_other_users_cannot_read_a_manifest_with_a_hash_key(tmp_path, secret, is_private):
+    job_path = write_job(tmp_path, secret)
+    write_shard(tmp_path / "a.csv", range(2000))
+    site = '\n[[sites]]\nname = "a"\nworkers = 1\naddresses = ["127.0.0.1:7000"]\n'
+    job_path.write_text(job_path.read_text() + site)
+    previous_umask = os.umask(0o022)
+    try:
+        provision_job(job_path, tmp_path / "kits")
+        write_manifest(tmp_path / "state", load_kit(tmp_path / "kits" / "worker-0"))
+    finally:
+        os.umask(previous_umask)
+    modes = [path.stat().st_mode & 0o077 for path in tmp_path.rglob("manifest.json")]
+    assert [not mode for mode in modes] == [is_private] * 3

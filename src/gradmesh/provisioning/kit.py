@@ -110,7 +110,8 @@ def write_kit(directory: Path, kit: Kit) -> None:
 
 def write_manifest(directory: Path, kit: Kit) -> None:
     write_atomically(directory / AUTHORITY_FILE_NAME, kit.credentials.authority_pem)
-    write_atomically(directory / MANIFEST_FILE_NAME, kit.signed_manifest)
+    mode = PRIVATE_MODE if kit.manifest.job.data.hash_key else 0o644
+    write_atomically(directory / MANIFEST_FILE_NAME, kit.signed_manifest, mode)
 
 
 def write_amendments(directory: Path, signed_amendments: tuple[bytes, ...]) -> None:
