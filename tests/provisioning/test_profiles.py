@@ -94,3 +94,16 @@ def test_shards_whose_private_keys_have_one_bucket_get_a_wider_limit(tmp_path):
     (tmp_path / "job.toml").write_text('data.shards = "*.parquet"')
     scales = [member.gradient_scale for member in check_job(tmp_path / "job.toml").manifest.members]
     assert min(scales[:2]) > 1.1 * max(scales[2:])
+
+
+@pytest.mark.xfail(strict=True, reason="The clip takes a strong conflict in a bucket for an attack")
+def test_shards_whose_keys_collide_with_very_different_rates_are_not_clipped(tmp_path):
+    generator = np.random.default_rng(0)
+    for index in range(20):
+        keys = generator.integers(4, size=4000)
+        labels = generator.random(len(keys)) < np.where((keys < 2) & (index == 1), 0.7, 0.2)
+        keys += 4 * index * ((index != 1) | (keys >= 2))
+        table = pa.table({"key": np.char.add("k", keys.astype(str)), "label": labels})
+        pq.write_table(table, tmp_path / f"{index:02}.parquet")
+    (tmp_path / "job.toml").write_text('data.shards = "*.parquet"\ntraining.rounds = 60')
+    assert gradmesh.simulate_job(tmp_path / "job.toml").audit.clipped_workers == ()
