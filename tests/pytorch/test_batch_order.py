@@ -76,7 +76,19 @@ class PrefetchingWrapper:
         return (batch for batch, _ in pairwise(chain(batches, [None])))
 
 
+class PairedLoaders:
+    def __init__(self):
+        self.first, self.second = (DataLoader(ROWS, 4, shuffle=True) for _ in range(2))
+
+    def __len__(self):
+        return len(self.first)
+
+    def __iter__(self):
+        return map(torch.cat, zip(self.first, self.second, strict=False))
+
+
 LOADERS = {
+    "paired": PairedLoaders,
     "wrapped": lambda: PrefetchingWrapper(LOADERS["lazy-sampler"]()),
     "wrapped-twice": lambda: PrefetchingWrapper(
         PrefetchingWrapper(LOADERS["sampler-generator"](), 2)

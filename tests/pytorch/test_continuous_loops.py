@@ -88,6 +88,23 @@ def test_a_restarted_loop_is_exported_and_finished(provision_kits, workspace, mo
     assert workspace.read_metadata("final.safetensors")["position"] == str(last_round)
 
 
+def test_an_export_has_the_integer_buffers_that_a_loop_has_changed(provision_kits, workspace):
+    provision_kits(workspace.path, 1, "rounds = 10\nlocal_steps = 1\n[network]\nlinger_seconds = 2")
+    model = nn.Sequential(nn.Linear(3, 3), nn.BatchNorm1d(3))
+    model.register_buffer("mask", torch.ones(3, dtype=torch.bool))
+    with MeshOptimizer(
+        model, torch.optim.Adam(model.parameters()), "kits/worker-0", "state"
+    ) as job:
+        while not job.is_finished:
+            model.mask[1] = job.round < 5
+            (model(torch.eye(3))[0] * model.mask).sum().backward()
+            job.step()
+    gradmesh.export_model("state", "final.safetensors")
+    tensors = load_file("final.safetensors")
+    torch.testing.assert_close(tensors, dict(model.state_dict()), rtol=0, atol=0)
+    assert tensors["mask"].tolist() == [True, False, True]
+
+
 def train_counter(index, handle_end=lambda: None):
     """Return the round in which the loop has ended."""
     model = nn.ParameterDict({"total": torch.zeros(2)})

@@ -21,6 +21,12 @@ class CenterRows(nn.Module):
         return inputs - inputs.mean(0)
 
 
+def create_clipped_layer():
+    layer = nn.Linear(256, 256)
+    layer.weight.register_hook(lambda gradient: gradient.clamp(-1e-3, 1e-3))
+    return layer
+
+
 class Network(nn.Module):
     def __init__(self, layer, width, row_counts):
         super().__init__()
@@ -143,6 +149,7 @@ def test_a_compiled_module_has_a_similar_sampled_gradient(convert_module):
         {"create_layer": lambda: nn.Dropout(0.1)},
         {"create_layer": lambda: nn.BatchNorm1d(256)},
         {"create_layer": CenterRows},
+        {"create_layer": create_clipped_layer},
         {"width": 32},
         {"positive_rate": 0.3},
         {"optimizer": "adam"},

@@ -294,3 +294,39 @@ def test_a_module_that_every_call_returns_is_copied(is_submodule):
     separate = TorchTrainer(ModelConfig(), lambda: copy.deepcopy(create_module()))
     expected = run_rounds(separate, SOURCES, CONFIG)
     assert np.array_equal(run_rounds(trainer, SOURCES, CONFIG), expected)
+
+
+class CountingModule(Logistic):
+    def __init__(self, dtype, is_read_in_evaluation):
+        super().__init__()
+        self.register_buffer("count", torch.zeros((), dtype=dtype))
+        self.is_read_in_evaluation = is_read_in_evaluation
+
+    def forward(self, numeric, categorical):
+        self.count += self.training
+        is_pruned = self.count > 6 and (self.training or self.is_read_in_evaluation)
+        return super().forward(0 * numeric if is_pruned else numeric, categorical)
+
+
+def test_scores_may_depend_only_on_trained_buffers_that_the_model_has():
+    def train_module(*arguments):
+        trainer = TorchTrainer(ModelConfig(), lambda: CountingModule(*arguments))
+        return trainer.create_module(run_rounds(trainer, SOURCES, CONFIG))
+
+    with pytest.raises(InputError, match=r"\['count'\].* float32"):
+        train_module(torch.int64, True)
+    assert train_module(torch.int64, False).count == 0
+    assert train_module(torch.float32, True).count == pytest.approx(20)
+
+
+def test_a_large_buffer_does_not_change_the_rate():
+    def train_module(mask_size):
+        module = Logistic()
+        module.register_buffer("mask", torch.ones(mask_size, mask_size))
+        for parameter in module.parameters():
+            nn.init.zeros_(parameter)
+        trainer = TorchTrainer(ModelConfig(), lambda: module)
+        parameters = run_rounds(trainer, SOURCES, TrainingConfig(rounds=10, width_scaling=True))
+        return trainer.layout.split_vector(parameters)["numeric.weight"]
+
+    assert np.array_equal(train_module(1), train_module(64))

@@ -1,8 +1,6 @@
 """Writes a job's model as a model file, from a worker's disk or over the network."""
 
-import json
 import logging
-import re
 from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
@@ -22,11 +20,9 @@ from gradmesh.client.states import (
 from gradmesh.client.views import has_pending_extension
 from gradmesh.data.batch import Batch
 from gradmesh.errors import GradmeshError, InputError
-from gradmesh.layout import ParameterLayout, TensorSpec
 from gradmesh.paths import path_exists
 from gradmesh.protocol import (
     Checkpoint,
-    LearnerState,
     Membership,
     Store,
     StoredState,
@@ -45,6 +41,7 @@ from gradmesh.provisioning.kit import (
 from gradmesh.provisioning.manifest import Manifest
 from gradmesh.storage.segments import CorruptLogError
 from gradmesh.training.model_file import save_tensors
+from gradmesh.training.module_state import read_module_state
 from gradmesh.training.moving_average import AveragingLearner, get_average, select_average
 from gradmesh.training.onnx_file import is_onnx_path
 from gradmesh.training.trainer import Trainer
@@ -199,11 +196,12 @@ def _export_checkpoint(
     state, learner_state = decode_job_state(checkpoint.job_state), checkpoint.learner_state
     trainer = None if manifest.job.model.kind == "external" else create_checked_trainer(manifest)
     if trainer is None:
-        layout, buffer_names = _read_module_layout(learner_state)
+        layout, buffer_names, integers = read_module_state(learner_state)
     else:
-        layout, buffer_names = trainer.layout, getattr(trainer, "buffer_names", [])
+        layout, buffer_names, integers = trainer.layout, getattr(trainer, "buffer_names", []), {}
     average, model = None, learner_state.parameters
-    if manifest.job.training.is_continuous and not state.ledger.has_result:
+    # The average may span a change of an integer buffer, such as a mask.
+    if manifest.job.training.is_continuous and not (state.ledger.has_result or integers):
         average = select_average(get_average(learner_state), model, layout, buffer_names)
     model = model if average is None else average
     trained = replace(
@@ -221,7 +219,9 @@ def _export_checkpoint(
             ".safetensors file, load it into the module, and call torch.onnx.export"
         )
     else:
-        save_tensors(output_path, layout.split_vector(model), encode_metadata(manifest, trained))
+        save_tensors(
+            output_path, layout.split_vector(model) | integers, encode_metadata(manifest, trained)
+        )
     return trained
 
 
@@ -232,22 +232,6 @@ def _check_audit(trained: TrainedModel, output_path: Path) -> None:
             f"{output_path} was not written: the audit has failed, because the sum of a round was "
             "wrong; `gradmesh audit` has the details"
         )
-
-
-def _read_module_layout(state: LearnerState) -> tuple[ParameterLayout, list[str]]:
-    """Decode the line of JSON that starts the state of a `Replica`, without importing PyTorch.
-
-    Also return the names of the buffers. In a state of 0.6.0, any tensor may be one.
-    """
-    line = re.match(rb"{.*\n", state.optimizer_parts[0])
-    content = json.loads(line[0]) if line else {}
-    if not (tensors := content.get("tensors")):
-        raise GradmeshError(
-            "an earlier release wrote the job's newest checkpoint, which lacks the names of the "
-            "module's tensors; run your program, and save the model there"
-        )
-    layout = ParameterLayout(TensorSpec(name, tuple(shape)) for name, shape in tensors)
-    return layout, content.get("buffer_names", [name for name, _ in tensors])
 
 
 def _iterate_state_directories(run: RunDirectory, worker_index: int | None) -> Iterator[Path]:

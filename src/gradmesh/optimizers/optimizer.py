@@ -56,6 +56,7 @@ class Optimizer:
         parameters: The initial model, a contiguous array. Steps and loads change it in place.
         table_names: The tensors whose rows are looked up by key. They include the sparse ones.
         l2: The penalty of the sparse tables, which their gradients lack.
+        buffer_names: The tensors that never have a gradient. They do not count as matrices.
     """
 
     def __init__(
@@ -66,13 +67,15 @@ class Optimizer:
         table_names: Collection[str] = (),
         ownership: RowOwnership | None = None,
         l2: float = 0.0,
+        buffer_names: Collection[str] = (),
     ) -> None:
         self._config = self._initial_config = config
         self._parameters = parameters
         self._ownership = ownership
         self._dense_layout = select_dense_layout(layout)
         self._tensors = layout.split_vector(parameters)
-        self._scales = compute_scales(config, self._tensors, table_names)
+        self._buffer_names = buffer_names
+        self._scales = compute_scales(config, self._tensors, table_names, buffer_names)
         self._penalized_names = {tensor.name for tensor in layout.tensors if tensor.is_penalized}
         self._sparse_l2 = {
             name: l2 * (name in self._penalized_names)
@@ -178,7 +181,11 @@ class Optimizer:
             rule = Rule.MOMENTUM if optimizer == "momentum" else Rule.ADAM
             if optimizer == "soap" and self._scales[name].is_table:
                 rule = Rule.TABLE_ADAM
-            elif optimizer == "soap" and (shape := get_matrix_shape(tensor.shape)):
+            elif (
+                optimizer == "soap"
+                and name not in self._buffer_names
+                and (shape := get_matrix_shape(tensor.shape))
+            ):
                 shapes[name] = shape
             if name not in row_names:
                 rules[name] = Moments(tensor.size, rule)

@@ -27,10 +27,17 @@ class TensorScales(NamedTuple):
 
 
 def compute_scales(
-    config: TrainingConfig, tensors: Mapping[str, FloatVector], table_names: Collection[str]
+    config: TrainingConfig,
+    tensors: Mapping[str, FloatVector],
+    table_names: Collection[str],
+    buffer_names: Collection[str] = (),
 ) -> dict[str, TensorScales]:
     """`tensors` is the initial model."""
-    shapes = [tensor.shape for name, tensor in tensors.items() if name not in table_names]
+    shapes = [
+        tensor.shape
+        for name, tensor in tensors.items()
+        if name not in table_names and name not in buffer_names
+    ]
     width_factor, width_root = compute_width_factor(config, shapes), math.sqrt(_get_width(shapes))
     scales = {}
     for name, tensor in tensors.items():

@@ -123,7 +123,9 @@ class _SeededLoader:
             self._initializer.seed_and_epoch.copy_(torch.tensor([seed, epoch]))
         if self._is_iterable:
             return islice(batches, start_index, None)
-        skipped_count = 0 if len(wrapper) == len(owner[name]) else start_index
+        # A wrapper's further loaders advance only with the batches that it yields.
+        can_seek = len(wrapper) == len(owner[name]) and not _has_further_loader(wrapper)
+        skipped_count = 0 if can_seek else start_index
         self._sampler.seed, self._sampler.start_index = seed, start_index - skipped_count
         # It gives the seeds of the subprocesses, which must not repeat the epoch's first draws.
         stream = RandomStream(seed, _DATA_STREAM, start_index - 1)
@@ -135,11 +137,21 @@ class _SeededLoader:
         return islice(batches, skipped_count, None)
 
 
+def _has_further_loader(wrapper: object) -> bool:
+    values = getattr(wrapper, "__dict__", {}).values()
+    loaders = {id(value): value for value in values if _is_loader(value)}
+    return len(loaders) > 1 or any(map(_has_further_loader, loaders.values()))
+
+
+def _is_loader(value: object) -> bool:
+    return hasattr(value, "collate_fn") and hasattr(value, "batch_sampler")
+
+
 def _locate_loader(wrapper: object) -> tuple[dict[str, Any], str]:
     """Return the attributes and the name under which the innermost wrapper has its loader."""
     attributes = getattr(wrapper, "__dict__", {})
     for name, value in attributes.items():
-        if hasattr(value, "collate_fn") and hasattr(value, "batch_sampler"):
+        if _is_loader(value):
             owner, inner_name = _locate_loader(value)
             return (attributes, name) if owner[inner_name] is value else (owner, inner_name)
     if not issubclass(type(wrapper), DataLoader):

@@ -4,11 +4,13 @@ import math
 from dataclasses import dataclass
 from itertools import accumulate, pairwise
 from pathlib import Path
+from typing import Any
 
 import msgspec
 import numpy as np
 import safetensors
 import xxhash
+from numpy.typing import NDArray
 
 from gradmesh.arrays import FloatVector, view_bytes
 from gradmesh.data.encoding import FeatureEncoding
@@ -86,18 +88,23 @@ def save_model(
     save_tensors(path, layout.split_vector(parameters), header)
 
 
-def save_tensors(path: Path, tensors: dict[str, FloatVector], header: dict[str, str]) -> None:
-    tensors = dict(sorted(tensors.items()))
+def save_tensors(path: Path, tensors: dict[str, NDArray[Any]], header: dict[str, str]) -> None:
+    # The widest types come first, so that each tensor is aligned.
+    tensors = dict(sorted(tensors.items(), key=lambda item: (-item[1].itemsize, item[0])))
     with open_output_file(path) as stream:
         stream.write(_encode_header(tensors, header))
         stream.writelines(view_bytes(tensor.ravel()) for tensor in tensors.values())
 
 
-def _encode_header(tensors: dict[str, FloatVector], metadata: dict[str, str]) -> bytes:
+def _get_type_name(dtype: np.dtype[Any]) -> str:
+    return "BOOL" if dtype.kind == "b" else f"{dtype.kind.upper()}{8 * dtype.itemsize}"
+
+
+def _encode_header(tensors: dict[str, NDArray[Any]], metadata: dict[str, str]) -> bytes:
     """The library would copy the model twice, and write the metadata in a random order."""
     offsets = pairwise(accumulate((tensor.nbytes for tensor in tensors.values()), initial=0))
     fields = {
-        name: {"dtype": "F32", "shape": tensor.shape, "data_offsets": extent}
+        name: {"dtype": _get_type_name(tensor.dtype), "shape": tensor.shape, "data_offsets": extent}
         for (name, tensor), extent in zip(tensors.items(), offsets, strict=True)
     }
     header = msgspec.json.encode({**fields, "__metadata__": metadata}, order="sorted")

@@ -146,6 +146,10 @@ def find_embeddings(module: nn.Module) -> list[nn.Embedding | nn.EmbeddingBag]:
     return [item for item in module.modules() if isinstance(item, nn.Embedding | nn.EmbeddingBag)]
 
 
+def has_gradient_hooks(parameter: Tensor) -> bool:
+    return bool(parameter._backward_hooks or parameter._post_accumulate_grad_hooks)
+
+
 def find_sparse_tables(module: nn.Module) -> set[Tensor]:
     return {embedding.weight for embedding in find_embeddings(module) if embedding.sparse}
 

@@ -15,7 +15,7 @@ from gradmesh.optimizers import Optimizer
 from gradmesh.optimizers.schedule import compute_learning_rate, compute_penalty_factor
 from gradmesh.protocol import Gradient, GradientTask, LearnerState, Step, override_table
 from gradmesh.training.config import TrainingConfig
-from gradmesh.training.pytorch.flat_module import FlatModule, find_embeddings
+from gradmesh.training.pytorch.flat_module import FlatModule, find_embeddings, has_gradient_hooks
 from gradmesh.training.pytorch.gradients import UsedRows
 from gradmesh.training.pytorch.replica import Replica
 from gradmesh.training.pytorch.sampled_backward import SampledBackward
@@ -24,30 +24,35 @@ from gradmesh.training.time_limit import TimeLimit
 
 # A write through `data` is detected in this many of a step's rows of a sparse table.
 _CHECKED_ROW_COUNT = 4096
+# The rounds between two calls of `check_module`.
+_CHECK_ROUNDS = 32
 
 
 class BuiltInReplica(Replica):
-    """Steps with gradmesh's own optimizer, on the CPU."""
+    """Steps with gradmesh's own optimizer, on the CPU. `version` is that of the `TorchTrainer`."""
 
     def __init__(
         self,
         flat_module: FlatModule,
         config: TrainingConfig,
         l2: float,
-        averages_writes: bool = True,
+        version: int,
     ) -> None:
         layout, module = flat_module.layout, flat_module.module
         tables = {embedding.weight: embedding for embedding in find_embeddings(module)}
         names = [name for name, item in module.named_parameters() if item in tables]
-        self.optimizer = Optimizer(layout, config, flat_module.create_vector(), names, l2=l2)
-        self._averager = self.optimizer.averager if averages_writes else None
+        buffer_names = flat_module.get_buffers().keys() if version > 1 else ()
+        self.optimizer = Optimizer(
+            layout, config, flat_module.create_vector(), names, l2=l2, buffer_names=buffer_names
+        )
+        self._averager = self.optimizer.averager if version > 1 else None
         flat_module.bind_vector(self.optimizer.get_parameters())
         for name in layout.sparse_names:
             embedding = tables[module.get_parameter(name)]
             # The backward pass then fills no whole table. These two options lack that variant, and
             # the module's own hooks expect the layout that it has chosen.
-            weight, mode = embedding.weight, getattr(embedding, "mode", "")
-            if not (weight._backward_hooks or weight._post_accumulate_grad_hooks):
+            mode = getattr(embedding, "mode", "")
+            if not has_gradient_hooks(embedding.weight):
                 embedding.sparse = not embedding.scale_grad_by_freq and mode != "max"
         super().__init__(flat_module, (), (), config.rounds)
 
@@ -112,7 +117,9 @@ class ModuleLearner:
         objective_weight: float,
         config: TrainingConfig,
         sampled_backward: SampledBackward | None = None,
+        check_module: Callable[[FlatModule, Batch], None] | None = None,
     ) -> None:
+        self._check_module = check_module
         self._sampled_backward = sampled_backward
         self._replica = replica
         self._time_limit = TimeLimit(batch_source)
@@ -134,13 +141,16 @@ class ModuleLearner:
         replica = self._replica
         replica.start_body(settings := replica.schedule.get_settings(task.position), task.position)
         with self._freeze_dense_parameters() if task.is_lookahead else nullcontext():
-            loss = self._run_passes(self._time_limit.read_batches(task), task)
+            loss = self._run_passes(batches := self._time_limit.read_batches(task), task)
         end_index = self._time_limit.finish_task()
         penalty = replica.gradient_sum.add_penalty(
             self._l2 * compute_penalty_factor(self._config, task.position),
             includes_tables=not isinstance(replica, BuiltInReplica),
         )
         replica.finish_body()
+        is_due = task.position % _CHECK_ROUNDS == 1 or task.position == self._config.rounds - 1
+        if self._check_module and batches and is_due:
+            self._check_module(replica.flat_module, batches[0])
         edits = compute_difference(settings, replica.program.current)
         replica.rate_factor = self._compute_rate_factor(task)
         gradient = replica.create_gradient(edits, loss + penalty, end_index, self._weight)

@@ -20,13 +20,13 @@ from torch import Size, Tensor
 from gradmesh.arrays import Buffer
 from gradmesh.errors import InputError
 from gradmesh.protocol import Hyperparameters
+from gradmesh.training.module_state import TENSOR_KEY
 
 # What `Hyperparameters.values` can hold.
 MAX_NUMBER_COUNT = 2**16
 _SCALAR_TYPES = {NoneType, bool, int, float, str}
 _SEQUENCE_TYPES = {"list": list, "tuple": tuple, "deque": deque, "size": Size, "set": set}
 _SEQUENCE_NAMES: dict[type, str] = {value: name for name, value in _SEQUENCE_TYPES.items()}
-_TENSOR_KEY = "__tensor__"
 _MAX_EXACT_INTEGER = 2**53
 
 
@@ -126,10 +126,10 @@ def encode_content(content: dict[str, Any]) -> list[Buffer]:
 
     def extract_tensor(tensor: Tensor) -> dict[str, object]:
         if tensor.is_sparse:
-            return {_TENSOR_KEY: [tensor._indices(), tensor._values(), tensor.shape]}
+            return {TENSOR_KEY: [tensor._indices(), tensor._values(), tensor.shape]}
         copy = torch.empty(tensor.shape, dtype=tensor.dtype, device="cpu").copy_(tensor.detach())
         parts.append(copy.view(-1).view(torch.uint8).numpy().data)
-        return {_TENSOR_KEY: [_get_type_name(tensor), tensor.shape]}
+        return {TENSOR_KEY: [_get_type_name(tensor), tensor.shape]}
 
     line = json.dumps(content, default=extract_tensor, sort_keys=True) + "\n"
     return [line.encode(), *parts]
@@ -149,7 +149,7 @@ def decode_content(parts: Sequence[Buffer], device: torch.device) -> dict[str, A
         return data
 
     def insert_tensor(value: dict[str, Any]) -> object:
-        match value.get(_TENSOR_KEY):
+        match value.get(TENSOR_KEY):
             case [type_name, shape]:
                 tensor = torch.empty(shape, dtype=getattr(torch, type_name), device="cpu")
                 source = np.frombuffer(read_bytes(tensor.nbytes), np.uint8)

@@ -23,8 +23,9 @@ from gradmesh.protocol import Learner
 from gradmesh.training.config import ModelConfig, TrainingConfig
 from gradmesh.training.layout import ParameterLayout
 from gradmesh.training.objective import L2Penalty, compute_probabilities
-from gradmesh.training.pytorch.flat_module import FlatModule, find_embeddings
+from gradmesh.training.pytorch.flat_module import FlatModule, find_embeddings, has_gradient_hooks
 from gradmesh.training.pytorch.gradients import find_row_tables
+from gradmesh.training.pytorch.integer_buffers import check_integer_buffers, copy_integer_buffers
 from gradmesh.training.pytorch.learner import BuiltInReplica, ModuleLearner
 from gradmesh.training.pytorch.optimizers import create_job_optimizer, create_job_scheduler
 from gradmesh.training.pytorch.output_check import (
@@ -128,7 +129,10 @@ class TorchTrainer:
         replica = self._create_replica(flat_module, config)
         arguments = batch_source, self._run_backward, self._l2, objective_weight, config
         return ModuleLearner(
-            replica, *arguments, self._create_sampled_backward(flat_module, config)
+            replica,
+            *arguments,
+            self._create_sampled_backward(flat_module, config),
+            self._check_integer_buffers if self._version > 1 else None,
         )
 
     def list_fixed_keys(self, config: TrainingConfig) -> tuple[str, ...]:
@@ -190,6 +194,14 @@ class TorchTrainer:
             # `eval` may merge or cache weights, which must not outlast these `parameters`.
             flat_module.module.train()
 
+    def _check_integer_buffers(self, flat_module: FlatModule, batch: Batch) -> None:
+        if trained := copy_integer_buffers(flat_module):
+            check_integer_buffers(
+                self._scoring_module,
+                trained,
+                lambda: self._evaluate_module(flat_module.create_vector(), batch),
+            )
+
     @cached_property
     def _scoring_module(self) -> FlatModule:
         return self._create_flat_module()
@@ -207,7 +219,7 @@ class TorchTrainer:
         if config.seed:
             flat_module.load_vector(self.create_parameters(config.seed))
         if not self._has_torch_optimizer:
-            return BuiltInReplica(flat_module, config, self._l2, self._version > 1)
+            return BuiltInReplica(flat_module, config, self._l2, self._version)
         created = self._create_optimizer(flat_module.module, config)
         optimizers = [created] if isinstance(created, Optimizer) else created
         interval = 1 if self._create_scheduler is create_job_scheduler else config.scheduler_rounds
@@ -222,7 +234,12 @@ class TorchTrainer:
         has_log_loss = self._loss_function is nn.functional.binary_cross_entropy_with_logits
         if self._has_torch_optimizer or not has_log_loss or flat_module.get_buffers():
             return None
-        tables = {embedding.weight for embedding in find_embeddings(flat_module.module)}
+        embeddings = find_embeddings(flat_module.module)
+        # These need not be linear in the rows' gradients, so a sample would be biased.
+        has_hooks = any(map(has_gradient_hooks, flat_module.parameters.values()))
+        if has_hooks or any(embedding.scale_grad_by_freq for embedding in embeddings):
+            return None
+        tables = {embedding.weight for embedding in embeddings}
         size = sum(item.numel() for item in set(flat_module.parameters.values()) - tables)
         if not config.sampling_variance or size < MIN_DENSE_SIZE:
             return None
