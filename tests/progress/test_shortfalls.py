@@ -70,6 +70,29 @@ def test_no_extension_is_made_at_a_rate_that_cannot_repair_the_absence():
     assert (log.summarize_weights().missing_workers, log.plan.round) == ((1,), 400)
 
 
+def test_a_lower_rate_does_not_remove_a_recent_absence_from_the_model():
+    log = JobLog(4)
+    log.append_rounds(800)
+    log.append_rounds(15, [1])
+    log.append_amendment("set", overrides={RATE: 0.01})
+    while not log.plan.is_final:
+        log.append_round(rate=0.01 * (1 - log.plan.position / 1000))
+    assert log.compute_shares()[1] > 0.98 and log.summarize_weights().missing_workers == (1,)
+
+
+@pytest.mark.parametrize("max_repair_ratio", [0, None])
+def test_a_job_that_is_finished_during_a_repayment_repairs_or_names_the_surplus(max_repair_ratio):
+    log = JobLog(30, decay_rounds=50, max_repair_ratio=max_repair_ratio)
+    start_churn(log)
+    log.append_rounds(100, [7])
+    while log.summarize_weights().missing_workers:
+        log.append_round()
+    assert log.plan.weight_factors[7] > 1
+    log.append_amendment("finish")
+    assert log.finish_job().missing_workers == (() if max_repair_ratio is None else (7,))
+    assert (log.ledger.extension_rounds > 0) == (max_repair_ratio is None)
+
+
 @pytest.mark.parametrize("max_repair_ratio", [0, None])
 def test_an_added_workers_absence_counts_against_its_own_steps(max_repair_ratio):
     log = JobLog(30, max_repair_ratio=max_repair_ratio)

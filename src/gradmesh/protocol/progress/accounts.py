@@ -46,6 +46,8 @@ ACCOUNT_TYPE = np.dtype(
         ("initial_share", "<f8"),  # `ModelProgress.share` before it was expected.
         ("initial_rate", "<f8"),  # `ModelProgress.scheduled_rate` before that.
         ("deficit", "<f8"),  # Discounted in proportion to the learning rate.
+        ("surplus", "<f8"),  # As `deficit`, for the weight that its repayment has added.
+        ("former_deficit", "<f8"),  # The larger of those two when the peak rate was lowered.
         ("recent_deficit", "<f8"),  # Discounted by `RECENT_DISCOUNT` in each step.
         ("initial_deficit", "<f8"),  # As `deficit`, for the steps before it was expected.
         ("average_deficit", "<f8"),  # Its absence from the moving average of a continuous job.
@@ -75,6 +77,7 @@ class ModelProgress(Struct, frozen=True, array_like=True):
         selected_position: That of the earlier version that early stopping has returned to.
         validation_excess: The validation loss that most workers have lost with the latest best
             versions, which the shards with high label rates have preferred.
+        former_rate: The peak rate at which `former_deficit` would decay as `deficit` does.
     """
 
     account_bytes: bytes
@@ -89,6 +92,7 @@ class ModelProgress(Struct, frozen=True, array_like=True):
     best_indexes: tuple[int, ...] = ()
     selected_position: int | None = None
     validation_excess: float = 0.0
+    former_rate: float = 0.0
 
     @property
     def accounts(self) -> Table:
@@ -98,6 +102,11 @@ class ModelProgress(Struct, frozen=True, array_like=True):
     def peak_rate(self) -> float:
         """The rate that a factor of 1 stands for, as far as the steps so far show."""
         return self.scheduled_rate / self.scheduled_factor if self.scheduled_rate else 1.0
+
+    @property
+    def former_speed(self) -> float:
+        """The speed at which `former_deficit` decays, relative to `deficit`."""
+        return min(1.0, self.peak_rate / self.former_rate) if self.former_rate else 1.0
 
     def find_debtors(self) -> Flags:
         shares = self.share - self.accounts["initial_share"]
@@ -163,7 +172,9 @@ def record_step(
     accounts["last_round"][is_contributing] = next_round
     accounts["absent_count"] = (accounts["absent_count"] + 1) * is_absent
     share = rate / round_sum.weight
-    clip_factors = _repay_debts(accounts, round_sum, share)
+    factors = _repay_debts(accounts, round_sum, share)
+    clip_factors = {index: value for index, value in factors.items() if value < 1}
+    repaid_factors = {index: value for index, value in factors.items() if value > 1}
     _record_rows(accounts, participation, round_sum, settings)
     memory = compute_memory(settings)
     # The clip varies from step to step, so its average is as long as that of momentum, if it fits.
@@ -173,9 +184,12 @@ def record_step(
     discount /= round_sum.weight * mean_share
     recent_discount = max(RECENT_DISCOUNT, discount)
     discount_values(accounts["clipped_weight"], discount)
-    for name in ("deficit", "initial_deficit"):
+    for name in ("deficit", "surplus", "initial_deficit"):
         discount_values(accounts[name], factor / memory)
+    discount_values(accounts["former_deficit"], model.former_speed * factor / memory)
     discount_values(accounts["recent_deficit"], recent_discount)
+    for index, repaid_factor in repaid_factors.items():
+        accounts["surplus"][index] += factor / memory * (repaid_factor - 1)
     for index, clip_factor in clip_factors.items():
         accounts["clipped_weight"][index] += discount * (1 - clip_factor)
         accounts["clipped_rate"][index] += rate * (1 - clip_factor)
@@ -191,6 +205,7 @@ def record_step(
         mean_share=mean_share,
         best_indexes=model.best_indexes,
         validation_excess=model.validation_excess,
+        former_rate=model.former_rate,
     )
     if np.count_nonzero(is_contributing) < len(accounts):
         accounts["initial_deficit"] += factor / memory * ~workers["is_expected"]
@@ -226,15 +241,13 @@ def _record_rows(
 
 
 def _repay_debts(accounts: Table, round_sum: RoundSum, share: float) -> dict[int, float]:
-    """A clip removes the repayment first. Return the clip factors that remain after that."""
-    clip_factors, debts = dict(round_sum.clip_factors), accounts["debt"]
+    """A clip removes the repayment first. Return the product of both factors, unless it is 1."""
+    factors, debts = dict(round_sum.clip_factors), accounts["debt"]
     for index, weight_factor in round_sum.weight_factors.items():
         if debts[index]:
-            factor = weight_factor * clip_factors.pop(index, 1.0)
-            debts[index] = max(0, debts[index] - share * max(0, factor - 1))
-            if factor < 1:
-                clip_factors[index] = factor
-    return clip_factors
+            factors[index] = weight_factor * factors.get(index, 1.0)
+            debts[index] = max(0, debts[index] - share * max(0, factors[index] - 1))
+    return factors
 
 
 def discount_values(values: NDArray[np.float64], discount: float) -> None:

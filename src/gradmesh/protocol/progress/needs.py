@@ -30,7 +30,7 @@ class Forecast(NamedTuple):
     """The effect of further steps that have all workers. The default is that of none.
 
     Attributes:
-        decay: The part of `deficit` that they leave, as `recent_decay` is of `recent_deficit`.
+        decay: The part of `deficit` that they leave. Each other decay is that of its account.
         repaid_shares: The most that each worker can repay in them.
     """
 
@@ -38,12 +38,17 @@ class Forecast(NamedTuple):
     scheduled_rate: float = 0.0
     extension_rate: float = 0.0
     decay: float = 1.0
+    surplus_decay: float = 1.0
+    former_decay: float = 1.0
     recent_decay: float = 1.0
     repaid_shares: NDArray[np.float64] | float = 0.0
 
 
 class Shortfalls(NamedTuple):
-    """The part of each worker's weight that a model lacks, if it forgets never, slowly or fast."""
+    """The part of each worker's weight that a model lacks, if it forgets never, slowly or fast.
+
+    `slow` also counts a weight that is too high.
+    """
 
     lasting: NDArray[np.float64]
     slow: NDArray[np.float64]
@@ -64,12 +69,17 @@ def compute_shortfalls(
     rates = model.scheduled_rate - accounts["initial_rate"] + forecast.scheduled_rate
     missed_fractions = missed_rates / np.where(rates > 0, rates, 1.0)
     factor = 1.0 if is_strict or is_complete else CHURN_DEFICIT_FACTOR
+    deviations = [
+        accounts["deficit"] * forecast.decay,
+        accounts["surplus"] * forecast.surplus_decay,
+        accounts["former_deficit"] * forecast.former_decay,
+    ]
     return Shortfalls(
         np.maximum(
             compute_debt_fractions(model, forecast),
             missed_fractions - (not is_strict) * _EXCUSED_FRACTION,
         ),
-        accounts["deficit"] * (factor * forecast.decay),
+        factor * np.maximum.reduce(deviations),
         accounts["recent_deficit"] * forecast.recent_decay,
     )
 
@@ -94,11 +104,15 @@ def create_forecast(
     step_count = settings.rounds - model.position + added_rounds
     factor_sum = sum_last_factors(settings, step_count)
     scheduled_sum = sum_remaining_factors(settings, model.max_position)
+    time_constant_count = factor_sum / compute_memory(settings)
+    decay = compute_decay(time_constant_count)
     return Forecast(
         share=factor_sum * repayment.unit_share,
         scheduled_rate=scheduled_sum * model.peak_rate,
         extension_rate=(factor_sum - scheduled_sum) * model.peak_rate,
-        decay=compute_decay(factor_sum / compute_memory(settings)),
+        decay=decay,
+        surplus_decay=decay,
+        former_decay=compute_decay(model.former_speed * time_constant_count),
         recent_decay=compute_decay(step_count * RECENT_DISCOUNT),
         repaid_shares=repayment.compute_repayable_shares(step_count),
     )

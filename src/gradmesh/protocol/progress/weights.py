@@ -54,8 +54,10 @@ def summarize_weights(ledger: Ledger, membership: Membership) -> WeightSummary:
     indexes = np.flatnonzero(workers["is_member"] & ~workers["is_empty"]).tolist()
     is_added = accounts["step_count"] + accounts["missed_count"] < model.step_count
     is_complete = has_all_members(workers, accounts["absent_count"] > 0)
+    # A repayment ends in time, unless the job ends early.
+    forecast = Forecast(surplus_decay=float(ledger.has_result))
     shortfalls = compute_shortfalls(
-        model, Forecast(), is_strict=ledger.is_strict, is_complete=is_complete
+        model, forecast, is_strict=ledger.is_strict, is_complete=is_complete
     )
     # An absent worker is named anyway, and the faster average estimates its weight better.
     shortfalls = shortfalls._replace(slow=shortfalls.slow * (accounts["absent_count"] == 0))
