@@ -35,6 +35,12 @@ Unless a job was strict, version 4 recorded few of its absences in the deficits,
 
 The comparison covers the round, the position, restores and the end. It does not cover the weight factors or the optimizer, whose differences show in the digest of the next checkpoint.
 
+## What an independent test of this fix found
+
+- The conversion kept the restore points of version 4, which outlasted a `set`. So the first repair after an upgrade could discard 694 rounds, and repeat them at a tenth of the rate.
+  A job with any amendment now loses its restore points in the conversion, and is repaired by an extension. `test_no_repair_after_the_upgrade_restores_across_an_earlier_set` shows it.
+- A later change added fields to an array-like struct in an entry's vector. msgspec omits no default of such a struct, so stored entries no longer had their signed digests. No field may be added to one that is signed or hashed.
+
 ## Tests
 
 `tests/compatibility/test_ledger_versions.py` uses files that 0.6.0 wrote:

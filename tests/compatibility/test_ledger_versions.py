@@ -15,7 +15,7 @@ from gradmesh import protocol
 from gradmesh.client.states import read_durable_state
 from gradmesh.errors import GradmeshError
 from gradmesh.protocol.progress.job_state import advance_job_state, create_job_state
-from gradmesh.protocol.progress.ledger import StepUpdate
+from gradmesh.protocol.progress.ledger import RestoreUpdate, StepUpdate
 from gradmesh.protocol.progress.version4 import transitions
 from gradmesh.protocol.reduce.clip_state import encode_clip_state
 from gradmesh.protocol.wire.vectors import join_stripes
@@ -28,6 +28,7 @@ from tests.compatibility.archives import (
     read_start,
 )
 from tests.compatibility.test_resumption import replace_addresses
+from tests.progress.logs import JobLog
 from tests.workspace import TIMEOUT_SECONDS, TRAIN
 
 RELEASE = "0.6.0"
@@ -54,6 +55,13 @@ def create_membership(log):
     return membership
 
 
+def read_recorded_logs():
+    extract_files("ledgers", RELEASE)
+    logs = msgspec.msgpack.decode(Path("ledgers.msgpack").read_bytes(), type=list[RecordedLog])
+    assert len(logs) == 72
+    return logs
+
+
 def resume_run(workspace, name):
     paths = [path for path in extract_job(name, RELEASE) if path.parts[0] == "run"]
     stored_states = list(map(read_durable_state, paths))
@@ -70,11 +78,7 @@ def resume_run(workspace, name):
 
 
 def test_random_logs_give_the_recorded_ledgers_also_from_a_checkpoint(workspace):
-    extract_files("ledgers", RELEASE)
-    logs = msgspec.msgpack.decode(Path("ledgers.msgpack").read_bytes(), type=list[RecordedLog])
-    assert len(logs) == 72
-
-    for log in logs:
+    for log in read_recorded_logs():
         membership, owner = create_membership(log), protocol.Owner("job", 0, 1, "<f4")
         state = create_job_state(log.settings, membership)
         for content, digest, expected_update in log.records:
@@ -87,6 +91,32 @@ def test_random_logs_give_the_recorded_ledgers_also_from_a_checkpoint(workspace)
                 assert (update and update.checkpoint.entry.index) == expected_update
             if entry.id.index % 50 == 0:
                 state = protocol.decode_job_state(protocol.encode_job_state(state))
+
+
+def test_no_repair_after_the_upgrade_restores_across_an_earlier_set(workspace):
+    upgrade_count = 0
+    for recorded in read_recorded_logs():
+        log = JobLog()
+        log.settings, log.membership = recorded.settings, create_membership(recorded)
+        log.record_update = lambda *_: None
+        state, owner = create_job_state(log.settings, log.membership), protocol.Owner("", 0, 1, "")
+        for content, *_ in recorded.records:
+            entry, overrides = (
+                protocol.Entry(protocol.SignedHeader(content, {})),
+                state.plan.overrides,
+            )
+            state, *_ = advance_job_state(state, entry, log.settings, log.membership, owner)
+            if state.plan.overrides != overrides and state.earlier_ledger.restore_indexes:
+                break
+        else:
+            continue
+        upgrade_count += 1
+        log.membership = log.membership.copy_version(state.ledger.membership_version)
+        log.ledger, log.head = state.ledger, state.entry
+        for _ in range(20):
+            update = log.append_round(rate=0.5)
+            assert not isinstance(update, RestoreUpdate) or log.settings.validation_rounds
+    assert upgrade_count > 10
 
 
 def test_earlier_logs_convert_to_the_start_checkpoints_of_the_release(workspace, monkeypatch):

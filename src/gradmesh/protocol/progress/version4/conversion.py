@@ -32,6 +32,8 @@ def convert_ledger(ledger: Version4Ledger) -> Ledger:
         has_unverified_weights=ledger.has_unverified_weights or hides_absences,
         # Only a small job had named a worker for the rate that it had missed and repaid.
         is_strict=not has_absences or (ledger.is_strict and is_small_job(ledger.workers)),
+        # Version 4 kept its restore points through a change of the settings or of a shard.
+        restore_indexes=() if ledger.membership_version else ledger.restore_indexes,
         min_restore_index=ledger.snapshots[-1].index + 1,
         complete_round=ledger.round * (not ledger.has_steady_churn),
     )
