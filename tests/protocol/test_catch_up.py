@@ -26,7 +26,7 @@ from tests.protocol.cluster import (
     run_to_position,
     run_until,
 )
-from tests.protocol.operations import start_job, start_workers, stop_workers
+from tests.protocol.operations import amend_job, start_job, start_workers, stop_workers
 
 LINK_LOAD = 0.6
 
@@ -116,6 +116,21 @@ def test_a_site_that_returns_fetches_one_copy_from_the_others(seed):
     run_until(simulator, lambda: all(simulator.workers[i].node for i in indexes))
     run_until(simulator, lambda: all(simulator.workers[i].node.log.base.index for i in indexes), 5)
     assert 1 <= len(receivers) <= 2
+
+
+def test_a_removed_worker_stays_until_its_successor_has_the_retained_checkpoints():
+    bandwidth = BandwidthModel(vector_scale=1000)
+    simulator = create_simulator("single", 100_000, added_worker_count=1, bandwidth=bandwidth)
+    run_to_position(simulator, 700)
+    simulator.links.get_interface(0, is_outbound=True).rate = 2e6
+    amend_job(simulator, "add", 1)
+    run_until(simulator, simulator.workers[1].get_position)
+    assert len(list_missing_checkpoints(node := simulator.workers[1].node)) > 2
+
+    amend_job(simulator, "remove", 0, receivers=(0, 1))
+
+    run_until(simulator, lambda: simulator.workers[0].last_status, 15)
+    assert not list_missing_checkpoints(node)
 
 
 def test_a_slow_disk_skips_checkpoints_and_still_compacts_its_log():

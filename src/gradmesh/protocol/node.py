@@ -131,6 +131,7 @@ class Node(Components):
                 now,
                 is_blocked=is_blocked,
                 is_behind=self.rounds.is_behind,
+                missing_checkpoints=self.rounds.follower.missing_indexes,
             )
         if commit := self.committer.poll(now):
             self._actions.append(commit)

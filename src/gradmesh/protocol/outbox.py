@@ -46,12 +46,19 @@ class Outbox:
         *,
         is_blocked: bool,
         is_behind: bool,
+        missing_checkpoints: tuple[int, ...],
     ) -> Iterator[Send]:
         """A worker whose log `is_blocked` can relay nothing, so it announces no path."""
         links, log, router = self.links, self.log, roles.router
         path = None if is_blocked else router.path
         is_behind |= bool(router.parent and router.parent.state.is_behind)
-        state = replace(self.waits.state, term=roles.term, path=path, is_behind=is_behind)
+        state = replace(
+            self.waits.state,
+            term=roles.term,
+            path=path,
+            is_behind=is_behind,
+            missing_checkpoints=missing_checkpoints,
+        )
         offered = state, subtree, log.public_head
         if self.gossip.poll(state, now) or offered != self._offered:
             self._offered = offered

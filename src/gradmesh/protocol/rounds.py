@@ -15,7 +15,7 @@ from gradmesh.protocol.reduce.deadlines import Subtree
 from gradmesh.protocol.reduce.proposals import ProposedEntry
 from gradmesh.protocol.roles import TermRoles
 from gradmesh.protocol.wire.actions import Log
-from gradmesh.protocol.wire.entries import Header
+from gradmesh.protocol.wire.entries import CheckpointId, Header
 from gradmesh.protocol.wire.masks import decode_mask
 from gradmesh.protocol.wire.records import Store
 
@@ -134,7 +134,7 @@ class RoundKeeper:
         if self.fetch_key != (key := (parts.log.head, len(parts.files.digests))):
             self.fetch_key = key
             is_idle = not (self.is_behind or replica.is_writing or replica.has_unwritten_checkpoint)
-            required = replica.list_required_checkpoints()
+            required = replica.list_required_checkpoints() + self._list_scarce_checkpoints()
             sources = self._list_sources(now, is_urgent=bool(required or parts.files.awaited_at))
             self.follower.poll(
                 sources, required, training.will_save_checkpoint, now, is_idle=is_idle
@@ -177,7 +177,8 @@ class RoundKeeper:
             committed_roster = parts.verifier.rosters.get_roster(parts.committed_state.entry.term)
             is_confirmed = parts.index in committed_roster.membership.former_members
             is_abandoned = now >= self._term_started_at + network.start_timeout_seconds
-            parts.is_stopping = is_confirmed or (is_abandoned and not parts.links.live_links)
+            is_released = is_confirmed and not self._is_last_source(now)
+            parts.is_stopping = is_released or (is_abandoned and not parts.links.live_links)
         if context.term and (parts.training.is_lagging or parts.contributor.is_ready(context)):
             contribution, reports = (
                 parts.contributor.select_contribution(context),
@@ -186,6 +187,22 @@ class RoundKeeper:
             parts.voter.cast_vote(context.term, context.head, contribution, reports)
         parts.voter.release_votes(roles.inbox, now)
         roles.poll(self.subtree, self.progressed_at, now)
+
+    def _list_scarce_checkpoints(self) -> list[CheckpointId]:
+        indexes = () if self.is_behind else self.follower.missing_indexes
+        certified = self._parts.state.plan.list_certified_checkpoints() if indexes else ()
+        missing = [item for item in certified if item.entry.index in indexes]
+        return self._source_selector.list_scarce_checkpoints(missing) if missing else []
+
+    def _is_last_source(self, now: float) -> bool:
+        parts, files = self._parts, self._parts.files
+        certified = parts.state.plan.list_certified_checkpoints()
+        return self._source_selector.is_last_source(
+            [item for item in certified if item.digest in files.digests],
+            max(files.served_at.values(), default=-math.inf),
+            now,
+            parts.settings.network.start_timeout_seconds,
+        )
 
     def _list_sources(self, now: float, *, is_urgent: bool) -> list[Link]:
         parts, parent, selector = self._parts, self.roles.router.parent, self._source_selector

@@ -1,10 +1,12 @@
-"""The neighbors from which a worker may download a checkpoint."""
+"""Which neighbors have a checkpoint, and from which of them a worker may download it."""
 
 import math
+from collections.abc import Iterable
 
 from gradmesh.protocol.consensus.members import Membership
-from gradmesh.protocol.overlay.links import Link, LinkTable
-from gradmesh.protocol.wire.entries import EntryId
+from gradmesh.protocol.overlay.links import UNKNOWN_STATE, Link, LinkTable
+from gradmesh.protocol.wire.entries import CheckpointId, EntryId
+from gradmesh.protocol.wire.messages import PeerState
 
 # A neighbor can claim to catch up for ever, so the wait ends after this many start timeouts.
 _MAX_WAIT_TIMEOUTS = 8
@@ -20,7 +22,7 @@ class SourceSelector:
         self._index = index
         self._members = membership.members
         self._links = links
-        self._started_at = math.inf
+        self._started_at = self._removed_at = math.inf
         self._awaited_at = -math.inf
 
     def list_sources(self, parent: Link | None, *, is_urgent: bool) -> list[Link]:
@@ -40,6 +42,31 @@ class SourceSelector:
         is_waiting = now < min(self._awaited_at + self._links.timeout_seconds, limit)
         has_neighbors = any(self._shares_site(i) for i in self._members if i != self._index)
         return self._sort_links(parent, is_local=is_waiting and has_neighbors)
+
+    def list_scarce_checkpoints(self, missing: Iterable[CheckpointId]) -> list[CheckpointId]:
+        """Return those that half of the members lack, so that few more losses would be final."""
+        states = self._list_member_states()
+        return [
+            item
+            for item in missing
+            if 2 * (1 + sum(item.entry.index in state.missing_checkpoints for state in states))
+            >= len(self._members)
+        ]
+
+    def is_last_source(
+        self, stored: Iterable[CheckpointId], served_at: float, now: float, timeout_seconds: float
+    ) -> bool:
+        """For a removed worker. Return whether it must stay, because no member may have a copy."""
+        self._removed_at = min(self._removed_at, now)
+        states = [state for state in self._list_member_states() if not state.is_behind]
+        return now < max(self._removed_at, served_at) + timeout_seconds and any(
+            all(item.entry.index in state.missing_checkpoints for state in states)
+            for item in stored
+        )
+
+    def _list_member_states(self) -> list[PeerState]:
+        links = (link for link in self._links.live_links if link.state is not UNKNOWN_STATE)
+        return list({k.peer: k.state for k in links if k.peer in self._members}.values())
 
     def _has_local_download(self, parent: Link | None, head: EntryId) -> bool:
         """Among those whose parents are in other sites, the order of indexes prevents a cycle."""

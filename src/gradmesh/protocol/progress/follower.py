@@ -15,7 +15,12 @@ from gradmesh.protocol.progress.job_state import JobState, decode_job_state
 from gradmesh.protocol.wire.actions import ActionSink, Compute, Log
 from gradmesh.protocol.wire.checkpoints import Checkpoint, read_checkpoint
 from gradmesh.protocol.wire.entries import CheckpointId, EntryId, Header
-from gradmesh.protocol.wire.messages import CheckpointOffer, Entries, PrematureMessageError
+from gradmesh.protocol.wire.messages import (
+    MAX_MISSING_COUNT,
+    CheckpointOffer,
+    Entries,
+    PrematureMessageError,
+)
 from gradmesh.protocol.wire.records import Store
 from gradmesh.protocol.wire.vectors import compute_stripe_digests
 
@@ -26,7 +31,11 @@ StartVerifier = Callable[[Checkpoint], None]
 
 
 class Follower:
-    """It calls `handle_head` with the time whenever the log has a new head."""
+    """It calls `handle_head` with the time whenever the log has a new head.
+
+    Attributes:
+        missing_indexes: Those of the checkpoints that it lacks, and is not about to save.
+    """
 
     def __init__(
         self,
@@ -51,6 +60,7 @@ class Follower:
         self._offers: dict[tuple[int, CheckpointId], CheckpointOffer] = {}
         self._conflict_term: int | None = None
         self._is_installing = False
+        self.missing_indexes: tuple[int, ...] = ()
 
     @property
     def is_fetching_base(self) -> bool:
@@ -138,7 +148,7 @@ class Follower:
         """Fetch and install checkpoints.
 
         Args:
-            required: Those without which the learner cannot follow the log.
+            required: Those to fetch at full speed, once the log has its base.
             is_imminent: Selects the checkpoints that this worker is about to save itself.
             is_idle: Whether it has caught up, and writes no checkpoint.
         """
@@ -157,6 +167,7 @@ class Follower:
                 self.list_needed_checkpoints(),
             )
         )
+        self.missing_indexes = tuple(sorted({c.entry.index for c in retained})[:MAX_MISSING_COUNT])
         stored = [key for key in self._offers if key[1].digest in files.digests]
         if stored and not self._is_installing:
             self._is_installing, offer = True, self._offers[key := max(stored, key=itemgetter(1))]

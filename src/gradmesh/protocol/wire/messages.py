@@ -18,6 +18,7 @@ from gradmesh.protocol.wire.vectors import Vector
 
 MAX_HOP_COUNT = 16
 MAX_NOTICE_LENGTH = 1000
+MAX_MISSING_COUNT = 64
 # A vector of 64 bits with its exponents, its usage bits and a calibration.
 _MAX_BYTES_PER_PARAMETER = 11
 _MAX_CONTROL_BYTES = 2**25
@@ -79,6 +80,7 @@ class PeerState(_Message, frozen=True, tag=0):
         rejoining: The workers of `subtree` that ask for time to catch up.
         connected: The workers that have a path to the leader. Empty if it has none itself.
         is_behind: Whether it or an ancestor is catching up, and so will have a newer log.
+        missing_checkpoints: The entry indexes of the retained checkpoints that it lacks.
     """
 
     term: Count
@@ -96,6 +98,7 @@ class PeerState(_Message, frozen=True, tag=0):
     rejoining: EncodedMask = b""
     connected: EncodedMask = b""
     is_behind: bool = False
+    missing_checkpoints: Annotated[tuple[Count, ...], Meta(max_length=MAX_MISSING_COUNT)] = ()
 
 
 class Amendments(_Message, frozen=True, tag=1):
