@@ -107,3 +107,12 @@ def test_no_extension_to_the_first_position_follows_before_its_steps_have_run():
     log.append_rounds(3, [1], has_expired_rows=True)
     log.append_rounds(8)
     assert (log.ledger.extension_rounds, log.plan.position) == (7, 7)
+
+
+def test_a_restore_point_outlasts_the_departure_that_postpones_its_restore():
+    log = JobLog(26, 64)
+    log.append_rounds(36)
+    log.append_rounds(3, [5])
+    log.append_rounds(1, [3])
+    assert not log.finish_job().missing_workers
+    assert (count_restores(log), log.ledger.extension_rounds) == (1, 4)

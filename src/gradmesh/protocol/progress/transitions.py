@@ -283,7 +283,8 @@ class _TransitionBuilder:
         """Retain the models before the first and the two latest departures that may need one."""
         ledger, points, model = self._ledger, self._list_restore_points(), self._ledger.model
         absent_counts = model.accounts["absent_count"]
-        planner = self._create_planner(is_departing := is_absent & (absent_counts == 0))
+        is_departing = is_absent & (absent_counts == 0)
+        planner = self._create_planner(self._workers["is_member"])
         needed = planner.select_restore_points(points, self._workers["is_expected"])
         step_counts = {item.model.step_count for item in needed}
         step_counts.update((model.step_count - absent_counts[is_absent]).tolist())
@@ -291,9 +292,8 @@ class _TransitionBuilder:
         indexes = [item.index for item in points]
         is_due = bool(is_departing.any())
         if points:
-            is_due = (
-                bool(planner.is_claimant.any()) and points[-1].model.step_count < model.step_count
-            )
+            is_new = points[-1].model.step_count < model.step_count
+            is_due = is_new and bool((planner.is_claimant & is_departing).any())
         if is_due and ledger.departure_count < _MAX_DEPARTURE_CHECKPOINTS:
             ledger.departure_count += 1
             indexes = [*indexes[:1], *indexes[1:][-1:], self._plan_parent_checkpoint()]
