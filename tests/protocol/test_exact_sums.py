@@ -1,0 +1,90 @@
+"""Whether a step applies exactly the latest gradients, and each of them once."""
+
+import dataclasses
+
+import msgspec
+import numpy as np
+import pytest
+from msgspec.structs import replace
+from safetensors.numpy import load_file
+
+from gradmesh.protocol import Gradient, LearnerState
+from gradmesh.simulation.faults import FaultPlan
+from gradmesh.simulation.simulator import Simulator
+from gradmesh.simulation.weight_test import create_topology, create_weight_test
+from tests.protocol.cluster import create_settings
+from tests.workspace import TRAIN
+
+ROUNDS, SLOW_INDEX = 60, 7
+
+
+def mark_failing(value, reason):
+    return pytest.param(
+        value, marks=pytest.mark.xfail(strict=True, reason=reason, raises=AssertionError)
+    )
+
+
+@pytest.mark.parametrize(
+    "tracking", ["share_bits = 32", mark_failing("", "a built-in model has 16 bits by default")]
+)
+def test_first_step_is_within_1e_6_of_the_mean_gradient(workspace, tracking):
+    gradients = []
+    for index, row_count in enumerate((20, 50)):
+        labels = np.arange(row_count) % 2
+        features = (
+            np.random.default_rng(index).normal(labels[:, None], size=(row_count, 8)).round(3)
+        )
+        gradients.append((0.5 - labels) @ features / row_count)
+        rows = (
+            ",".join(map(str, [*row, label])) for row, label in zip(features, labels, strict=True)
+        )
+        workspace.write_file(f"shards/{index}.csv", "\n".join(["a,b,c,d,e,f,g,h,label", *rows, ""]))
+    workspace.write_file(
+        "job.toml",
+        '[data]\nshards = "shards/*"\nstandardize = false\n[model]\nl2 = 0.0\n[training]\n'
+        'optimizer = "sgd"\nrounds = 1\nschedule = "constant"\nlearning_rate = 1.0\n'
+        f"[tracking]\n{tracking}",
+    )
+    workspace.run(*TRAIN)
+    step = -load_file(workspace.path / "run/model.safetensors")["numeric.weight"].ravel()
+    expected = np.mean(gradients, axis=0)
+    assert np.linalg.norm(step - expected) <= 1e-6 * np.linalg.norm(expected)
+
+
+class StepCountingLearner:
+    """Its model counts the steps that have applied each minibatch of worker `SLOW_INDEX`."""
+
+    def __init__(self, index):
+        self.index, self.model = index, np.zeros(8 * ROUNDS + 1)
+
+    def compute_gradient(self, task):
+        values, stop = np.zeros_like(self.model), task.step_index + task.step_count
+        values[task.step_index : stop], values[-1] = self.index == SLOW_INDEX, 10
+        return Gradient(values, 1.0, stop)
+
+    def apply_step(self, step):
+        self.model += step.gradient > 1e-4 * step.gradient[-1]
+
+    def get_parameters(self):
+        return self.model
+
+    def save_state(self):
+        return LearnerState(self.model.copy())
+
+    def load_state(self, state):
+        self.model = state.parameters.copy()
+
+
+@pytest.mark.parametrize("speed", [1, mark_failing(0.1, "a late worker repeats its latest total")])
+def test_no_minibatch_is_applied_in_two_steps(speed):
+    faults = {"faults": [{"kind": "slow", "workers": [SLOW_INDEX], "speed": speed}]}
+    settings = replace(create_settings(ROUNDS, share_bits=64), local_steps=1)
+    scenario = create_weight_test(
+        settings, create_topology([20]), faults=msgspec.convert(faults, FaultPlan)
+    )
+    model = StepCountingLearner(0).model
+    simulator = Simulator(
+        dataclasses.replace(scenario, initial_model=model, create_learner=StepCountingLearner)
+    )
+    simulator.run_until_finished()
+    assert simulator.get_final_models()[0][:-1].max() == 1
