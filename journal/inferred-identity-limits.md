@@ -5,8 +5,7 @@ A review of the manual's limits listed these. I reasoned about each fix below, a
 | Fault | Fix that I considered | Why not |
 |---|---|---|
 | A shard with only some rows of another is accepted | A sketch of row hashes in the statistics | It lets the operator confirm guessed rows. Without an identifier, a copied row equals a recurring one, and sites that number their own rows share identifiers |
-| The keys `1.1` and `1.10` of different files merge | Compare spellings across files | A decimal column at one site and a float at another give exactly that pair for one key, which must stay equal |
-| A row up to a day ahead moves the window | Cap the newest time by the clock or the file's time | A local time without a zone is up to 14 hours ahead. The clock would make batches differ after a restart, and a copy has other file times |
+| The keys `1.1` and `1.10` of different shards merge | Put the spellings into the statistics | They would reveal rare keys, and a float column has lost its zeros anyway. Within a shard, see [versions-in-different-files.md](versions-in-different-files.md) |
 | An almost empty window is trained on | Keep the previous window | After a real gap, that trains on rows outside the window. The worker reports it, and `status` fails |
 | A changed batch size gives no exact epochs | Give the sampler the new size | Its position would jump, so every worker with segments would stop to load one. The present sample has no bias |
 | `train` does not compare the files of a shard with a time column, or of over 32 GiB | Compare sizes and times | Late labels and expiry change them on purpose. The worker's own check of the shard's identity applies, as in a deployment |

@@ -1,6 +1,6 @@
 """Values that are easily read as others."""
 
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 
 import numpy as np
 import pyarrow as pa
@@ -203,3 +203,18 @@ def test_versions_in_different_files_are_different_keys_or_refused(write_file):
     with suppress(InputError):
         statistics = compute_statistics(shard, DataConfig(shards="*", categorical=("key",)))
         assert len(statistics.columns["key"].key_sketch) == 2
+
+
+@pytest.mark.parametrize("is_reversed", [False, True])
+@pytest.mark.parametrize(
+    ("later_keys", "is_refused"), [(["1.9", "1.10"], True), (["1.90", "1.10"], False)]
+)
+def test_versions_of_different_files_are_refused_if_their_zeros_count(
+    write_file, fit_encoding, later_keys, is_refused, is_reversed
+):
+    for name, keys in zip(
+        "ba" if is_reversed else "ab", (["1.1", "1.25"], later_keys), strict=True
+    ):
+        shard = write_file(f"shard/{name}.csv", {"key": keys, "label": [0, 1]}).parent
+    with pytest.raises(InputError, match="trailing zeros") if is_refused else nullcontext():
+        assert fit_encoding(shard, categorical=("key",)).bucket_count == 4

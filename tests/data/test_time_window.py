@@ -247,11 +247,21 @@ def test_stray_time_that_empties_the_window_is_named(open_shard, write_file):
         compute_statistics(path.parent, config)
 
 
-@pytest.mark.xfail(strict=True, reason="a time without a zone can be ahead of the clock")
-def test_stray_time_of_the_next_hours_does_not_move_the_window(write_file):
-    times = np.datetime64("now") + np.append(-np.arange(3000) * 50, 20 * 3600)
-    path = write_file("a.csv", create_columns(range(3001)) | {"time": times})
-    assert len(read_shard(path, replace(CONFIG, window="2d", label_delay=None))) >= 3000
+@pytest.mark.parametrize("name", ["a.csv", "a.parquet"])
+@pytest.mark.parametrize("zone_hours", [-8, 0, 13])
+@pytest.mark.parametrize("stray_hours", [(), (16, 20)])
+@pytest.mark.parametrize("label_delay", [None, "5h"])
+def test_stray_times_of_the_next_hours_do_not_move_the_window(
+    write_file, name, zone_hours, stray_hours, label_delay
+):
+    offsets = [*(3600 * zone_hours - 36 * np.arange(3000)), *(3600 * h for h in stray_hours)]
+    times = np.datetime64("now") + np.array(offsets)
+    options = {"row_group_size": 500} if name == "a.parquet" else {}
+    path = write_file(name, create_columns(range(len(times))) | {"time": times}, **options)
+    rows = read_shard(path, replace(CONFIG, window="20h", label_delay=label_delay))
+    assert rows == (
+        [*range(500, 2000)] if label_delay else [*range(2000), *range(3000, len(times))]
+    )
 
 
 def test_rows_that_leave_the_window_cannot_be_repeated(open_shard, write_file):

@@ -1,4 +1,4 @@
-"""Detects different keys of one file that have the same canonical text, such as 1.1 and 1.10."""
+"""Detects different keys of one shard that have the same canonical text, such as 1.1 and 1.10."""
 
 from pathlib import Path
 
@@ -19,16 +19,25 @@ _MAX_HASHED_MERGE_FRACTION = 0.1
 _NUMBER_PATTERN = (
     r"^\s*[+-]?(?P<digits>\d+\.\d*[1-9]0*|\d+(?:[,'\x{2019}\pZ]\d{2,3})*)(?:\.0*)?\s*$"
 )
+_FRACTION_PATTERN = r"^\s*[+-]?\d+\.(?P<fraction>\d+)\s*$"
 
 
 class SpellingChecker:
-    """Accumulates the chunks of one column. Different files may spell a number differently."""
+    """Accumulates the chunks of one column.
+
+    Different files may spell a number differently, unless one shows that its final zeros count.
+    """
 
     def __init__(self) -> None:
         self._file = Path()
         self._max_key_count = 0
         self._hashes = np.empty(0, np.uint64)
         self._lengths = np.empty(0, np.int32)
+        # The digits after the dot: of each key in all files, and of any key in the current one.
+        self._fraction_lengths: dict[int, int] = {}
+        self._file_fraction_lengths: set[int] = set()
+        self._has_final_zero = self._are_zeros_significant = False
+        self._fraction_error: InputError | None = None
 
     def add_keys(
         self, column: Column, hashes: NDArray[np.uint64], key_indices: NDArray[np.int32]
@@ -42,7 +51,10 @@ class SpellingChecker:
             return None
         if column.file != self._file:
             self._file, self._hashes, self._lengths = column.file, hashes[:0], self._lengths[:0]
+            self._file_fraction_lengths, self._has_final_zero = set(), False
         rows = np.unique(key_indices, return_index=True)[1]
+        if max(self._max_key_count, len(rows)) < SKETCH_SIZE:
+            self._compare_fractions(column, rows, hashes[key_indices[rows]])
         matches = pc.extract_regex(column.values.take(rows), _NUMBER_PATTERN)
         lengths = pc.binary_length(pc.struct_field(matches, "digits")).fill_null(0).to_numpy()
         rows, lengths = rows[lengths > 0], lengths[lengths > 0]
@@ -56,11 +68,31 @@ class SpellingChecker:
         if is_different.sum() <= _MAX_HASHED_MERGE_FRACTION * key_count * (
             key_count >= SKETCH_SIZE
         ):
-            return None
-        return column.build_error(
-            "the key differs from an earlier one only in leading or trailing zeros or in thousands "
-            "separators, as 0123 from 123, 1.10 from 1.1 or 5,411 from 5411, so both would be one "
-            "key; if they are different keys, prefix all values with a letter, and otherwise write "
-            "each key in one way",
-            int(rows[is_different.argmax()]),
-        )
+            return self._fraction_error if self._are_zeros_significant else None
+        return _build_error(column, int(rows[is_different.argmax()]))
+
+    def _compare_fractions(
+        self, column: Column, rows: NDArray[np.intp], hashes: NDArray[np.uint64]
+    ) -> None:
+        """A decimal type writes 1.90 beside 1.10, and a float 1.1 beside 1.9. Text can mix."""
+        matches = pc.extract_regex(column.values.take(rows), _FRACTION_PATTERN)
+        fractions = pc.struct_field(matches, "fraction").to_pylist()
+        for row, key_hash, fraction in zip(rows.tolist(), hashes.tolist(), fractions, strict=True):
+            if not fraction:
+                continue
+            self._file_fraction_lengths.add(length := len(fraction))
+            if fraction.strip("0") and len(self._fraction_lengths) < _SAMPLE_KEY_COUNT:
+                self._has_final_zero |= fraction.endswith("0")
+                if self._fraction_lengths.setdefault(key_hash, length) != length:
+                    self._fraction_error = self._fraction_error or _build_error(column, row)
+        self._are_zeros_significant |= self._has_final_zero and len(self._file_fraction_lengths) > 1
+
+
+def _build_error(column: Column, row_index: int) -> InputError:
+    return column.build_error(
+        "the key differs from an earlier one only in leading or trailing zeros or in thousands "
+        "separators, as 0123 from 123, 1.10 from 1.1 or 5,411 from 5411, so both would be one "
+        "key; if they are different keys, prefix all values with a letter, and otherwise write "
+        "each key in one way",
+        row_index,
+    )

@@ -44,6 +44,7 @@ from gradmesh.errors import InputError
 MIN_SOURCE_ROW_COUNT = 1 << 20
 _MAX_SOURCES_PER_FILE = 16
 _MIN_WINDOW_ROW_COUNT, _MIN_WINDOW_FRACTION = 500, 0.01
+_STRAY_GAP_SECONDS, _MAX_STRAY_FRACTION = 3600, 0.01
 _TICKS_PER_SECOND = {"milliseconds": 10**3, "microseconds": 10**6, "nanoseconds": 10**9}
 
 
@@ -98,7 +99,14 @@ def select_window_rows(files: Sequence[DataFile], config: DataConfig, memo: Memo
             errors[file] = error
             file_spans.append([])
     max_times = [max((s.max_time for s in spans), default=-math.inf) for spans in file_spans]
-    newest_time = max(max_times, default=-math.inf)
+    max_time = max(max_times, default=-math.inf)
+    newest_time = -math.inf
+    for index in sorted(range(len(files)), key=max_times.__getitem__, reverse=True):
+        if max_times[index] > newest_time:
+            key = f"newest {columns} {Source(files[index]).compute_digest()}"
+            find_time = partial(_find_newest_time, files[index], file_spans[index], config)
+            max_times[index] = memo.get_value(key, float, find_time)
+            newest_time = max(newest_time, max_times[index])
     for file, read_error in errors.items():
         # A partition before the window may be archived.
         if (_read_partition_time(file, config) or 0) > newest_time - config.window_seconds:
@@ -106,6 +114,8 @@ def select_window_rows(files: Sequence[DataFile], config: DataConfig, memo: Memo
     if newest_time == -math.inf:
         return WindowRows([])
     window = find_window(newest_time, config)
+    if config.label_delay is None:
+        window = TimeRange(window.start, find_window(max_time, config).stop)
     sources, problems = list[Source](), []
     for file, spans in zip(files, file_spans, strict=True):
         stop = window.stop
@@ -166,6 +176,27 @@ def _list_sources(file: DataFile, spans: list[_Span], window: TimeRange) -> Iter
             window.stop if max(spans[i].max_time for i in indexes) >= window.stop else math.inf,
         )
         yield Source(file, None if len(indexes) == len(spans) else indexes, times)
+
+
+def _find_newest_time(file: DataFile, spans: list[_Span], config: DataConfig) -> float:
+    """Ignore a few rows that are hours ahead of both the file's own time and all its other rows.
+
+    A local time without a zone can be ahead of the file's too, but then the other rows are.
+    """
+    max_time = max(span.max_time for span in spans)
+    with translate_read_errors(file.path):
+        modified_time = (file.modified_ns or file.path.stat().st_mtime_ns) / 1e9
+    # A file with still later rows has lost its modification time, as in a container image.
+    if not _STRAY_GAP_SECONDS < max_time - modified_time <= values.MAX_FUTURE_SECONDS:
+        return max_time
+    max_count = int(_MAX_STRAY_FRACTION * sum(span.row_count for span in spans))
+    name = normalize_name(config.time_column or "")
+    times = np.array([span.max_time for span in spans if span.max_time < modified_time])
+    groups = [index for index, span in enumerate(spans) if span.max_time >= modified_time]
+    for chunk in read_chunks(file, ColumnSelection([name]), groups):
+        times = np.sort(np.append(times, values.parse_row_times(chunk[name])))[-max_count - 1 :]
+    is_stray = times[1:] > np.maximum(times[:-1], modified_time) + _STRAY_GAP_SECONDS
+    return float(times[is_stray.argmax()]) if is_stray.any() else max_time
 
 
 def _find_unlabelled_time(source: Source, config: DataConfig) -> float:

@@ -37,7 +37,7 @@ _NUMERIC_NULL_TOKENS = (*NULL_TOKENS, "na", "nat", "none", "-", "?")
 _MAX_MAGNITUDE = float(np.finfo(np.float32).max)
 _PREFIX_LENGTH = 32
 # This covers local times without a zone, and the skew of clocks.
-_MAX_FUTURE_SECONDS = 86_400
+MAX_FUTURE_SECONDS = 86_400
 
 
 def is_number_type(data_type: pa.DataType) -> bool:
@@ -121,7 +121,7 @@ def parse_weights(column: Column, *, may_be_missing: bool = False) -> NDArray[np
 
 def compute_max_row_time() -> float:
     """A later time, as from a typing error, would move every other row out of the window."""
-    return time.time() + _MAX_FUTURE_SECONDS
+    return time.time() + MAX_FUTURE_SECONDS
 
 
 def parse_row_times(column: Column) -> NDArray[np.float64]:
