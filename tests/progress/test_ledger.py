@@ -82,7 +82,7 @@ def test_repayments_shift_the_last_steps_less_than_an_outage():
         log.append_rounds(70, indexes)
     log.append_round()
     while log.plan.needs_gradients:
-        assert max(log.plan.weight_factors.values(), default=1) <= (1 + (log.plan.position < 750))
+        assert max(log.plan.weight_factors.values(), default=1) <= (1 + (log.plan.position < 780))
         log.append_round()
     assert not log.finish_job().missing_workers
 
@@ -246,6 +246,16 @@ def test_under_churn_a_job_repairs_a_late_outage_of_a_site(start, has_expired_ro
     log.append_rounds(start)
     log.append_rounds(100, range(10, 20), has_expired_rows=has_expired_rows)
     assert not finish_under_churn(log, 50)
+
+
+@pytest.mark.parametrize("start", [550, 650, 700, 850])
+def test_under_churn_a_site_gets_its_weight_after_an_outage_of_a_tenth_of_the_job(start):
+    log = JobLog(60)
+    while log.plan.round < start + 100:
+        site = [*range(10)] * (log.plan.round >= start)
+        log.append_round([*site, 50 + log.plan.round // 10 % 10])
+        assert log.plan.round < start or not log.ledger.extension_rounds > 50
+    assert not finish_under_churn(log, 50) and log.ledger.extension_rounds < 400
 
 
 def test_earlier_churn_does_not_prevent_the_restore_of_a_late_absence():

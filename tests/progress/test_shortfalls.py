@@ -100,7 +100,7 @@ def test_an_added_workers_absence_counts_against_its_own_steps(max_repair_ratio)
     log.append_rounds(700)
     for index in (30, 31):
         log.append_amendment("add", index)
-    log.append_rounds(10)
+    log.append_rounds(70)
     log.append_rounds(10, [31])
     weights, shares = log.finish_job().applied_weights, log.compute_shares()
     assert weights[31] <= shares[31] / shares[30] + 1e-9

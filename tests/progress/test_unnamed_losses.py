@@ -50,6 +50,5 @@ def test_seven_faults_do_not_overfit_an_mlp_with_many_keys():
     assert compute_loss_ratio(7109, "seven faults") < 1.02
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a weight factor overfits rare keys")
 def test_churn_does_not_overfit_an_mlp_with_many_keys_and_epochs():
     assert compute_loss_ratio(7107, "churn") < 1.03

@@ -28,6 +28,8 @@ TARGET_TOLERANCE = WEIGHT_TOLERANCE / 2
 RECENT_DISCOUNT = 0.1
 # In an outage, more than this fraction of the objective's weight leaves together.
 OUTAGE_FRACTION = 0.1
+# This part of `deficit` counts in a job that has had churn, while it lacks a member.
+CHURN_DEFICIT_FACTOR = 0.25
 # The time constant of `deficit` is this part of the job at the peak learning rate.
 _MEMORY_FRACTION = 0.01
 # With momentum, Adam oscillates for this many steps at that rate, if the job is long enough.

@@ -9,6 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from gradmesh.protocol.progress.accounts import (
+    CHURN_DEFICIT_FACTOR,
     RECENT_DISCOUNT,
     ModelProgress,
     compute_decay,
@@ -22,8 +23,6 @@ from gradmesh.protocol.wire.settings import ProtocolSettings
 # Under churn, a worker may miss this part of the rate, if it repays that. An adaptive optimizer
 # normalizes a repayment again on the parameters that only one shard trains.
 _EXCUSED_FRACTION = 0.5
-# This part of `deficit` counts in a job that has had churn, while it lacks a member.
-CHURN_DEFICIT_FACTOR = 0.25
 
 
 class Forecast(NamedTuple):

@@ -15,6 +15,8 @@ from numpy.typing import NDArray
 
 from gradmesh.protocol.progress import churn
 from gradmesh.protocol.progress.accounts import (
+    CHURN_DEFICIT_FACTOR,
+    OUTAGE_FRACTION,
     TARGET_TOLERANCE,
     WEIGHT_TOLERANCE,
     ModelProgress,
@@ -22,7 +24,6 @@ from gradmesh.protocol.progress.accounts import (
 )
 from gradmesh.protocol.progress.ledger import Ledger
 from gradmesh.protocol.progress.needs import (
-    CHURN_DEFICIT_FACTOR,
     Shortfalls,
     compute_shortfalls,
     create_forecast,
@@ -221,17 +222,33 @@ class RepairPlanner:
         # The absences in the extension can take this much from other workers.
         is_large = self.is_claimant & (shortfalls.lasting > CHURN_DEFICIT_FACTOR)
         is_major = is_large & (sum_weights(workers, is_large) > WEIGHT_TOLERANCE * member_weight)
-        forecast = create_forecast(self._model, 0, self._repayment, self._settings)
-        if self._ledger.outage_deficit * forecast.decay > TARGET_TOLERANCE:
-            is_major |= self.is_claimant & ~is_large
         round_count = self._count_needed_rounds(is_major, self._max_rounds, 0)
+        if self._has_outage_to_repair(sum_weights(workers, is_debtor), member_weight):
+            # The workers that need more than those of the outage do not lengthen its repair.
+            outlier_weight = OUTAGE_FRACTION / 2 * member_weight
+            count = self._count_needed_rounds(self.is_claimant, self._max_rounds, 0, outlier_weight)
+            round_count = max(round_count, count)
         if not round_count and self._max_minor_rounds and is_debtor.any():
             is_debtor &= self._forecast_largest(self._max_minor_rounds, 0) <= WEIGHT_TOLERANCE
             round_count = self._count_needed_rounds(is_debtor, self._max_minor_rounds, 0)
         return self._limit_extension(round_count)
 
-    def _count_needed_rounds(self, is_claimant: Flags, max_rounds: int, settling_count: int) -> int:
-        """Skip the workers whose shortfall `max_rounds` would neither remove nor halve."""
+    def _has_outage_to_repair(self, debtor_weight: float, member_weight: float) -> bool:
+        """Return whether one has ended, whose deficits or debts would name many workers."""
+        max_weight, deficit = OUTAGE_FRACTION * member_weight, self._ledger.outage_deficit
+        if sum_weights(self._workers, self._is_absent & self._is_live) > max_weight:
+            return False
+        if debtor_weight <= max_weight:
+            deficit *= create_forecast(self._model, 0, self._repayment, self._settings).decay
+        return deficit > TARGET_TOLERANCE
+
+    def _count_needed_rounds(
+        self, is_claimant: Flags, max_rounds: int, settling_count: int, outlier_weight: float = 0.0
+    ) -> int:
+        """Skip the workers whose shortfall `max_rounds` would neither remove nor halve.
+
+        Workers with up to `outlier_weight` may keep theirs.
+        """
         if not is_claimant.any():
             return 0
         shortfalls = self._forecast_largest(0, settling_count)
@@ -242,7 +259,8 @@ class RepairPlanner:
 
         def is_sufficient(round_count: int) -> bool:
             shortfalls = self._forecast_largest(round_count, settling_count)
-            return bool((shortfalls[is_needy] <= TARGET_TOLERANCE).all())
+            is_short = is_needy & (shortfalls > TARGET_TOLERANCE)
+            return sum_weights(self._workers, is_short) <= outlier_weight
 
         return bisect_left(range(max_rounds), True, key=is_sufficient)
 

@@ -6,6 +6,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from gradmesh.protocol.progress.accounts import (
+    CHURN_DEFICIT_FACTOR,
+    TARGET_TOLERANCE,
     WEIGHT_TOLERANCE,
     find_decay_position,
     sum_weights,
@@ -31,6 +33,7 @@ class RepaymentPlanner:
     """A worker's *surplus* is its weight factor minus 1.
 
     Surpluses end early enough for a model that forgets to return to the objective's optimum.
+    After churn, a debt that would name its worker gets the further steps that the result tolerates.
 
     Attributes:
         unit_share: The share that a schedule's factor of 1 gives.
@@ -46,20 +49,25 @@ class RepaymentPlanner:
         ratio = _MAX_SURPLUS / WEIGHT_TOLERANCE
         # With momentum, a model oscillates after a surplus, and settles half as fast.
         recent_ratio = ratio * ratio if ledger.is_strict and is_small_job(workers) else ratio
-        self._end_position = find_decay_position(ratio, recent_ratio, settings)
+        self._end_position = self._last_position = find_decay_position(
+            ratio, recent_ratio, settings
+        )
+        if not ledger.is_strict:
+            self._last_position = find_decay_position(CHURN_DEFICIT_FACTOR * ratio, ratio, settings)
 
     def plan_factors(self) -> dict[int, float]:
         """Return `RoundPlan.weight_factors`."""
         model, settings = self._model, self._settings
-        if model.position >= self._end_position:
+        if model.position >= self._last_position:
             return {}
         if not (factor := compute_factor(settings, model.position)):
             return {}
-        remaining = self._sum_factors(model.position)
+        remaining = self._sum_factors(model.position, self._end_position)
         # With early stopping, any version may become the result.
         remaining = min(remaining, factor * settings.validation_rounds or remaining)
         shares = model.share - model.accounts["initial_share"]
-        debts = (model.accounts["debt"] - _NEGLIGIBLE_DEBT * shares) / self.unit_share
+        tolerance = _NEGLIGIBLE_DEBT if model.position < self._end_position else TARGET_TOLERANCE
+        debts = (model.accounts["debt"] - tolerance * shares) / self.unit_share
         debts = debts.clip(0) * self._workers["is_member"] / _SURPLUS_UNIT
         counts = np.ceil(_REPAYMENT_MARGIN * debts / max(remaining, factor)).clip(1)
         surpluses = (_SURPLUS_UNIT * np.minimum(counts, debts // factor)).clip(max=_MAX_SURPLUS)
@@ -69,8 +77,8 @@ class RepaymentPlanner:
     def compute_repayable_shares(self, step_count: int) -> NDArray[np.float64]:
         """Return the most that each worker can repay in the last `step_count` steps."""
         pass_count, remainder = divmod(step_count, self._settings.rounds)
-        factor_sum = pass_count * self._sum_factors(0)
-        factor_sum += self._sum_factors(self._settings.rounds - remainder)
+        factor_sum = pass_count * self._sum_factors(0, self._last_position)
+        factor_sum += self._sum_factors(self._settings.rounds - remainder, self._last_position)
         share = _MAX_SURPLUS * factor_sum * self.unit_share
         # The surpluses also enlarge the weight by which the sum is divided.
         shifts = _MAX_SURPLUS * self._workers["objective_weight"] / self._weight
@@ -78,9 +86,7 @@ class RepaymentPlanner:
         shares: NDArray[np.float64] = share / (1 + shifts.clip(math.fsum(shifts[is_debtor])))
         return shares
 
-    def _sum_factors(self, position: int) -> float:
-        """Return the sum of the schedule's factors from `position` to the end of repayment."""
-        start_sum, end_sum = (
-            sum_remaining_factors(self._settings, item) for item in (position, self._end_position)
-        )
+    def _sum_factors(self, start: int, end: int) -> float:
+        """Return the sum of the schedule's factors between two positions."""
+        start_sum, end_sum = (sum_remaining_factors(self._settings, item) for item in (start, end))
         return max(0.0, start_sum - end_sum)

@@ -8,7 +8,12 @@ import numpy as np
 from numpy.typing import NDArray
 
 from gradmesh.protocol.consensus.members import Membership
-from gradmesh.protocol.progress.accounts import RECENT_DISCOUNT, ModelProgress, amend_accounts
+from gradmesh.protocol.progress.accounts import (
+    RECENT_DISCOUNT,
+    WEIGHT_TOLERANCE,
+    ModelProgress,
+    amend_accounts,
+)
 from gradmesh.protocol.progress.ledger import Ledger
 from gradmesh.protocol.progress.needs import (
     Forecast,
@@ -53,7 +58,8 @@ def summarize_weights(ledger: Ledger, membership: Membership) -> WeightSummary:
     accounts = model.accounts
     indexes = np.flatnonzero(workers["is_member"] & ~workers["is_empty"]).tolist()
     is_added = accounts["step_count"] + accounts["missed_count"] < model.step_count
-    is_complete = has_all_members(workers, accounts["absent_count"] > 0)
+    was_absent = (accounts["absent_count"] > 0) | (accounts["recent_deficit"] > WEIGHT_TOLERANCE)
+    is_complete = has_all_members(workers, was_absent)
     # A repayment ends in time, unless the job ends early.
     forecast = Forecast(surplus_decay=float(ledger.has_result))
     shortfalls = compute_shortfalls(

@@ -23,6 +23,8 @@ _CHURN_COUNT, _CHURN_FRACTION = 3, 0.1
 _RECENT_STEP_COUNT, _RECENT_PEAK_RATE_COUNT = 40, 20
 # A model takes up to half of its schedule, or this many steps, to recover from an absence.
 _MIN_RECOVERY_ROUNDS = 64
+# Repayment ends up to this many steps before a job does, so a shorter one has none.
+_MAX_SHORT_JOB_ROUNDS = 80
 
 
 class _Step(NamedTuple):
@@ -37,7 +39,7 @@ class _Result(NamedTuple):
 
     Attributes:
         steps: All of the log. `model_steps` lacks those that a restore has discarded.
-        amendment_positions: That of the job when each amendment was logged.
+        amendment_positions: The lowest position of the job since each amendment.
     """
 
     trained: TrainedModel
@@ -73,10 +75,8 @@ def find_result(trial: Trial) -> _Result | None:
             steps = _list_steps(lineage[::-1], membership, trial.case.empty_workers)
             trained = describe_model(model[: trial.case.weight_count], state, membership)
             versions = [header.term // TERMS_PER_VERSION for header in lineage[::-1]]
-            positions = [
-                lineage[-1 - bisect_right(versions, index)].plan.position
-                for index in range(version)
-            ]
+            counts = [len(lineage) - bisect_right(versions, index) for index in range(version)]
+            positions = [min(item.plan.position for item in lineage[:count]) for count in counts]
             return _Result(trained, membership, *steps, positions)
     return None
 
@@ -99,15 +99,19 @@ def _list_steps(
     return steps, histories[-1]
 
 
-def _check_shares(result: _Result, report: HistoryReport) -> None:
-    """No reported weight exceeds the worker's share of the learning rate in the log."""
-    weights, total = result.trained.applied_weights, 0.0
-    debts = dict.fromkeys(weights, 0.0)
+def _compute_shares(result: _Result) -> dict[int, float]:
+    """Return each member's share of the learning rate in the log."""
+    debts, total = dict.fromkeys(result.trained.applied_weights, 0.0), 0.0
     for round_sum, absent in result.model_steps:
         total += (share := round_sum.rate / round_sum.weight)
         for index in debts:
             debts[index] += share * ((index in absent) + 1 - round_sum.weight_factors.get(index, 1))
-    if indexes := [i for i in debts if weights[i] * total > total * (1 + 1e-9) - debts[i]]:
+    return {index: 1 - debt / (total or 1.0) for index, debt in debts.items()}
+
+
+def _check_shares(result: _Result, report: HistoryReport) -> None:
+    weights, shares = result.trained.applied_weights, _compute_shares(result)
+    if indexes := [index for index in shares if weights[index] > shares[index] + 1e-9]:
         report.add_finding("shares", f"workers {indexes} have less than their weights {weights}")
 
 
@@ -217,6 +221,11 @@ def _check_named_workers(
     last = next(item for item in reversed(trial.entries) if item.header.round_sum)
     # An addition applies only to the steps after it.
     unexplained = named.difference(result.membership.list_added_workers())
+    # Without a restore or a repayment, an extension only dilutes a debt.
+    is_short = trial.case.scenario.settings.rounds <= _MAX_SHORT_JOB_ROUNDS
+    if is_short and (result.trained.removed_workers or result.steps[-1].absent):
+        shares = _compute_shares(result)
+        unexplained -= {index for index in shares if shares[index] < 1 - _WEIGHT_TOLERANCE}
     if is_at_bound:
         unexplained.difference_update(*(step.absent for step in result.model_steps))
     elif _has_churn(result):
