@@ -21,4 +21,4 @@ The reports now decide between equal IDs, a removal reads no shard, and only a d
 
 The tests are in `tests/client/test_present_shards.py`.
 
-**Cost.** A report of a directory shard has about 100 more bytes, and every job now sends reports. A stopped job with row weighting reads its local shards for an addition.
+**Cost.** A report has up to about 100 more bytes, and every job now sends reports. A stopped job with row weighting reads its local shards for an addition.

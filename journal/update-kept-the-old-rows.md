@@ -13,7 +13,8 @@ My first version restarted at every update. An existing test showed that an upda
 if the signed description is equal, or has the ID of the directory that it scans.
 
 A later independent test broke that fix twice. The old shard passed the check if it had the sampled files of the new one, as when a file is withdrawn or the labels in the middle of a file are corrected.
-A worker whose `--data` is that of its previous start now reads it once, and compares the signed row digest. And an update of a worker's own directory left its record outdated, so a later copy was refused.
+A worker whose `--data` is that of its previous start now reads it once, and compares the signed row digest. A corrected copy of a table caused no restart, because it keeps the UUID, so a table's path is compared too.
+And an update of a worker's own directory left its record outdated, so a later copy was refused.
 
 An update to a path outside `data.shards` also made the next `train` fail. Such a path is now a link, like an added shard's.
 The tests are in `tests/client/test_present_shards.py`.

@@ -1,5 +1,6 @@
 """`members add` and `update` judge a shard by what the members have now."""
 
+import json
 import shutil
 from pathlib import Path
 from types import SimpleNamespace
@@ -177,6 +178,10 @@ def test_a_deployed_worker_opens_its_updated_shard_or_exits(workspace):
     gradmesh.update_member("kits", 2, data_path="new.csv")
 
     assert "`members update` has signed" in workspace.finish(workers[2], exit_code=2)
+    # 0.6.0 did not record which signed shard a start had been compared with.
+    record = json.loads((path := Path("state/2/shard-identity.json")).read_text())
+    path.write_text(json.dumps(record | {"signed_digest": None}))
+    assert "has signed" in workspace.finish(start_worker(workspace, 2), exit_code=2)
     workers[2] = start_worker(workspace, 2, "new.csv")
     wait_for_members(workspace, [0, 1, 2])
     weights = read_final_weights(workspace, workers)

@@ -10,12 +10,13 @@ import time
 import numpy as np
 import pytest
 
+from gradmesh.client.audit import audit_job
 from gradmesh.client.run_directory import RunDirectory
+from gradmesh.client.states import read_durable_state
 from gradmesh.client.stop import send_signal
 from gradmesh.launcher import run_setup
 from gradmesh.provisioning import kit, provision
 from gradmesh.storage.files import write_atomically
-from tests.worker.test_run_commands import check_offline_audit
 from tests.workspace import ENDLESS_ROUNDS, HOLD_SECONDS, TRAIN, wait_until
 
 
@@ -35,6 +36,18 @@ class RoundWatcher:
 
     def wait_for_round(self, round_number):
         wait_until(lambda: self.check_workers() and min(self.rounds.values()) >= round_number)
+
+
+def check_offline_audit(workspace):
+    """The sums are exact, and only a worker that some logged step lacks may be missing."""
+    states = (read_durable_state(path) for path in (workspace.path / "run/workers").iterdir())
+    head = max((state.head for state in states), key=lambda head: head.entry.index)
+    absent = set(np.flatnonzero(head.ledger.workers["missed_count"]).tolist())
+    exit_code = 3 if audit_job(workspace.path / "run").underweighted_workers else 0
+    audit = workspace.run_json("audit", "run", exit_code=exit_code)
+    assert (audit["mode"], audit["relative_error"], audit["altered_sums"]) == ("offline", 0, [])
+    assert audit["missing_workers"] == audit["underweighted_workers"]
+    assert absent.issuperset(audit["missing_workers"])
 
 
 @pytest.mark.parametrize("seed", range(3))
@@ -60,7 +73,7 @@ def test_random_kills_end_with_an_exact_audit_and_no_round_going_back(workspace,
         launcher.wait()
         if victim == "everything":
             workspace.kill_everything()
-            check_offline_audit()
+            check_offline_audit(workspace)
         watcher.check_workers()
         launcher = workspace.start(*TRAIN, "--json")
     report = json.loads(workspace.finish(launcher))

@@ -13,16 +13,6 @@ from tests.monitoring.test_live_job import create_page
 from tests.workspace import HOLD_SECONDS, TRAIN
 
 
-def check_offline_audit():
-    """The sums are exact. Only an absence that is not repaired yet may make it incomplete."""
-    audit = gradmesh.audit_job("run")
-    assert (audit.mode, audit.relative_error) == ("offline", 0)
-    assert audit.violations == audit.altered_sums == ()
-    assert audit.missing_workers == audit.underweighted_workers
-    assert audit.passed == (not audit.missing_workers)
-    return audit
-
-
 def test_a_run_is_auditable_while_running_stopped_and_killed(workspace):
     workspace.create_weight_job([2] * 3, 300)
     workspace.set_step_seconds(10 * HOLD_SECONDS)
@@ -39,15 +29,17 @@ def test_a_run_is_auditable_while_running_stopped_and_killed(workspace):
     assert "resumes the run" in workspace.finish(launcher, exit_code=1)
 
     assert gradmesh.export_model("run", "stopped.safetensors").round >= reported_round
-    stopped = check_offline_audit()
+    stopped = gradmesh.audit_job("run")
+    assert (stopped.mode, stopped.passed, stopped.relative_error) == ("offline", True, 0)
     assert {w.index: w.applied_weight for w in workspace.get_workers()} == stopped.applied_weights
 
     workspace.start(*TRAIN)
     workspace.wait_for_round(reported_round + 10)
     workspace.kill_everything()
-    expected = sorted({1, *check_offline_audit().missing_workers})
+    killed = gradmesh.audit_job("run")
+    assert (killed.mode, killed.passed, killed.relative_error) == ("offline", True, 0)
     erase_directory(workspace.path / "run/workers/1")
-    assert workspace.run_json("audit", "run", exit_code=3)["missing_workers"] == expected
+    assert workspace.run_json("audit", "run", exit_code=3)["missing_workers"] == [1]
 
     workspace.set_step_seconds(0)
     summary = workspace.run(*TRAIN)

@@ -43,7 +43,7 @@ class SiteQuality(Quality, frozen=True, array_like=False):
 
 
 class FileSample(Struct, frozen=True, array_like=True):
-    """The `ShardFingerprint` of a directory's files, and the amendments at their last change."""
+    """The `ShardFingerprint` of a shard's files, and the amendments at their last change."""
 
     membership_version: _Count
     digests: Annotated[

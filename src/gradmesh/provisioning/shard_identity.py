@@ -82,18 +82,22 @@ def check_own_shard(
     write_event: EventWriter,
     *,
     accept_new_data: bool = False,
+    has_update: bool = False,
     has_signed_rows: Callable[[], bool] = lambda: False,
 ) -> ShardRecord:
     """Reject `path` unless it is the shard of worker `index`.
 
     Args:
         accept_new_data: Accept a shard that would be rejected, with a warning.
+        has_update: Whether any "update" has signed this worker's shard.
         has_signed_rows: Reads the shard. It is called after an update, if `path` is the old shard.
     """
     stored, files = _read_record(state_directory), list_data_files(path, errors={})
     fingerprints, signed = {i: shard.fingerprint for i, shard in shards.items()}, shards.get(index)
     signed_digest = signed and xxhash.xxh3_64_hexdigest(msgspec.json.encode(signed))
     is_updated = stored.signed_digest not in (None, signed_digest) and signed is not None
+    if stored.path and stored.signed_digest is None and has_update:
+        is_updated = not stored.accepted_digests.issuperset(fingerprints.get(index, ()))
     is_updated &= not (signed and is_signed_directory(stored, signed))
     # After `members update`, the files of earlier starts no longer identify the shard.
     previous = ShardRecord(accepted_digests=stored.accepted_digests) if is_updated else stored

@@ -107,6 +107,9 @@ def run_worker(
             state_directory,
             event_log.write_event,
             accept_new_data=accept_new_data,
+            has_update=any(
+                a.action == "update" and a.member.index == index for a in membership.amendments
+            ),
             has_signed_rows=partial(
                 has_row_digest, manifest, config, data_path, signed_shard.row_digest
             ),

@@ -98,7 +98,7 @@ class ShardLearner(LearnerWrapper):
         """A report without values replaces one whose values no longer hold."""
         sampler, files = get_latest_sampler(self._shard), None
         quality = self._learner.quality if isinstance(self._learner, ScoringLearner) else None
-        if self._monitor and isinstance(self._shard, GrowingShard):
+        if self._monitor:
             files = self._monitor.get_file_sample(sampler)
         newest_time = sampler.window_rows.newest_time
         return WorkerReport(index, round_number, newest_time, quality, sampler.row_count, files)
