@@ -62,8 +62,6 @@ The planner now looks for the latest retained checkpoint whose forecast is withi
 | Probe 20 steps at a time, and stop at a departure; a debt above 25% is major | 0.94 | 0.62 |
 | **An outage is a group that leaves together; the period is a quarter of the incomplete steps** | 0.95 | 0.85 |
 
-RESULTS
-
 ## Wrong guesses
 
 - **That the mean deficit would tell an outage from churn.** With two of 30 workers always down it exceeded 5%, and each extension drew the next: a goodput of 0.43.

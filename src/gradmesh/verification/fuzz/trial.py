@@ -34,6 +34,8 @@ _ASSISTANCE_START_TIMEOUTS = 3
 _MAX_UNVERIFIED_VOTES = 6
 _MAX_ENTRIES_PER_ROUND = 100
 _MAX_EVENT_COUNT = 2_000_000
+# On links of limited bandwidth a round can take seconds, in which the workers' timers keep firing.
+_BANDWIDTH_EVENT_FACTOR = 6
 
 
 class LoggedEntry(NamedTuple):
@@ -64,7 +66,8 @@ class Trial:
         self._repaired_fault_counts: Counter[int] = Counter()
         scenario = dataclasses.replace(case.scenario, create_observer=self._create_observer)
         self.simulator = Simulator(scenario)
-        self.simulator.queue.max_event_count = _MAX_EVENT_COUNT
+        factor = _BANDWIDTH_EVENT_FACTOR if scenario.bandwidth else 1
+        self.simulator.queue.max_event_count = factor * _MAX_EVENT_COUNT
         self.injector = FaultInjector(self.simulator, case.triggered_faults)
         self.unsafe_entries: set[EntryId] = set()
         self.findings: list[Finding] = []
