@@ -11,5 +11,6 @@ I considered keeping `passed` for an unfinished fixed job, whose debts will be r
 `export` wrote a model whose audit had failed, and exited with 0. It now writes nothing. An `incomplete` model is still written with the exit code 0, because some of 900 workers are always down.
 
 **Cost.** `audit` of an unfinished job exits with 3 until a returned or added worker has its weight. In two of the eight simulated jobs of [another entry](false-unreachable-workers.md), whose four slow workers missed steps of 1 s and 3 s,
-24% and 78% of the samples were `incomplete` for that reason. Four tests expected `passed` from an unfinished job with an absent or added worker. They now expect exact sums, and that only such a worker is missing.
+24% and 78% of the samples were `incomplete` for that reason. `train` now exits with 3 while a file is rejected, as the manual and the model file had always said, and names the worker. A test had pinned the exit code 0.
+Five others expected `passed` from an unfinished job with an absent or added worker. They now expect exact sums, and that only such a worker is missing.
 I had also loosened the test of a graceful stop, which an independent review found needless, so it is strict again.

@@ -34,7 +34,10 @@ def test_a_shard_grows_during_a_run_and_between_its_starts(workspace):
     )
     workspace.set_step_seconds(0)
 
-    assert "audit: passed" in workspace.finish(launcher)
+    output = workspace.finish(launcher, exit_code=3)
+    assert "audit: incomplete; relative error 0" in output and "missing" not in output
+    assert "worker 0 does not train on 1 of its files" in output
+    assert workspace.read_metadata()["audit"] == "incomplete"
     np.testing.assert_allclose(workspace.read_weights(), 0.25, rtol=0.02)
     assert "secret" not in events_path.read_text()
 

@@ -234,6 +234,7 @@ def print_report(report: "JobReport") -> None:
         print_limit(worker.index, worker.effective_weight)
     print_missing_workers(report.missing_workers)
     print_audit(report.audit)
+    print_rejected_files(report.rejected_files, indent="  ")
 
 
 def print_missing_workers(indexes: Sequence[int]) -> None:

@@ -8,11 +8,12 @@ from msgspec import Struct
 from gradmesh.arrays import FloatVector
 from gradmesh.audit.offline import AuditReport
 from gradmesh.audit.replay import audit_durable_states, count_final_models
+from gradmesh.client.rejected_files import WorkerRejections
 from gradmesh.client.run_directory import RunDirectory
 from gradmesh.client.states import read_durable_states, read_findings, read_state_directory
 from gradmesh.data.reader import iterate_batches
 from gradmesh.errors import GradmeshError
-from gradmesh.protocol import Finding, Membership, StoredState, is_job_over
+from gradmesh.protocol import Finding, Membership, StoredState, is_job_over, list_member_statuses
 from gradmesh.provisioning.kit import Kit
 from gradmesh.provisioning.manifest import Manifest
 from gradmesh.training.baseline import compare_with_constant
@@ -57,6 +58,7 @@ class JobReport(Struct, frozen=True, kw_only=True):
     stop_round: int | None = None
     best_round: int | None = None
     metrics: Metrics | None = None
+    rejected_files: tuple[WorkerRejections, ...] = ()
 
 
 def create_report(
@@ -85,6 +87,11 @@ def create_report(
             RestrictedWorker(*item) for item in trained.clipped_workers.items()
         ),
         stop_round=ledger.round - ledger.skipped_rounds if ledger.skipped_rounds else None,
+        rejected_files=tuple(
+            WorkerRejections(member.index, member.rejected_file_count)
+            for member in list_member_statuses(ledger, membership)
+            if member.rejected_file_count
+        ),
         best_round=trained.position if trained.position < ledger.plan.position else None,
     )
     return report, trained
