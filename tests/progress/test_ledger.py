@@ -104,6 +104,15 @@ def test_a_short_job_keeps_its_goodput_under_churn():
     assert 150 / log.plan.round >= 0.95
 
 
+def test_short_absences_in_quick_succession_are_no_outage():
+    log = JobLog(30, 300)
+    while log.plan.needs_gradients:
+        # Each pair is absent for three steps, the last of which the next pair misses too.
+        pairs = {log.plan.round // 2, (log.plan.round - 1) // 2}
+        log.append_round([(2 * pair + offset) % 30 for pair in pairs for offset in (0, 1)])
+    assert not log.ledger.outage_deficit and log.ledger.extension_rounds <= 15
+
+
 def test_a_job_with_early_stopping_repays_a_debt_soon():
     log = JobLog(30, validation_rounds=20)
     start_churn(log)

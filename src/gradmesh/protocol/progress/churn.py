@@ -19,7 +19,7 @@ _DEAD_FRACTION = 0.25
 # Churn has ended after complete steps for this part of the number of incomplete ones.
 _STABLE_FRACTION = 0.25
 _MIN_PERIOD_ROUNDS = 32
-# The workers of one outage leave within this many steps.
+# The workers of one outage leave within this many steps, and within half of its length so far.
 _OUTAGE_STEP_COUNT = 8
 
 
@@ -78,7 +78,8 @@ def _sum_largest_group(workers: Table, absent_counts: NDArray[np.int64]) -> floa
     indexes = indexes[absent_counts[indexes].argsort(kind="stable")]
     counts = absent_counts[indexes]
     sums = np.concatenate([[0.0], workers["objective_weight"][indexes].cumsum()])
-    return float((sums[counts.searchsorted(counts + _OUTAGE_STEP_COUNT)] - sums[:-1]).max())
+    ends = counts.searchsorted(counts + np.minimum(_OUTAGE_STEP_COUNT, counts // 2), "right")
+    return float((sums[ends] - sums[:-1]).max())
 
 
 def _find_missed_round(ledger: Ledger, workers: Table, settings: ProtocolSettings) -> int:
