@@ -20,7 +20,8 @@ Unless stated, the figures below are single simulated runs of `benchmarks.attack
 
 1. The unit of a label allowance was the zero-label gradient over the provisioned label rate. That gradient is proportional to the predicted rate. A hotspot of 50 times the rate
    got 20 such gradients, and the 19 others can oppose it with at most one each. Calibrations now carry the median predicted rate, which is the divisor: 66 became 4.9.
-2. The calibration is itself clipped with those allowances, so a hotspot could add a multiple of the previous one to the next. A deviation now counts there for at most 8 times the job's rate. A unit test shows the divergence.
+2. The calibration is itself clipped with those allowances, so a hotspot could add a multiple of the previous one to the next. A deviation now counts there for at most 8 times the job's rate.
+   So does the allowance for one row, with which the shard with the heaviest row made the calibration ten times longer: 54 to 65 became 17.
 3. The Newton attack made an MLP more sensitive to its parameters. In a trace, the accepted push grew from 0.2 to 4.9 at a constant predicted rate. The unit now grows only while the median training loss
    is near its lowest. With a sampled hotspot, 39 became 12, and with a shifted one 51 became 12.
 4. The others' resistance lengthens the median. I first let `f` limits add up to half of the other workers, which is stable if each resists with an equal part. On the long task, whose shards have their own keys,
@@ -36,13 +37,15 @@ Unless stated, the figures below are single simulated runs of `benchmarks.attack
 | 0.45, worst of three seeds | 16 | 0.989 |
 | 0.33 | -5 | 0.88 to 0.99, three seeds |
 
-The window is narrow. Most of the honest need is the sampling error of the calibration, times 13.
+Most of the honest need is the sampling error of the calibration, times 13. Those runs preceded the third fix above. I landed 0.45, and then found that a hotspot with 2,000 private keys, which an MLP memorizes, kept only 0.79 to 0.95.
+With the unit frozen, 0.6 costs at most 15 in 16 runs, and that hotspot keeps 0.96 to 1.00. So the ceiling is 0.6.
 
 **The statistics were those of provisioning.** Deviations are now relative to the present members, an update applies its member, and the unseen bucket counts as one worker's rows.
 While the model still predicts the provisioned rate, every shard gets the difference too. Without that, an honest added worker lost 3% in the first rounds.
 
 **Heavy rows.** The allowance for one positive row assumed the weight 1. With log-normal weights of sigma 2.5, the predicted rate was 18% low. The typical weight of a positive gave 10%, and the shard's largest one 5%, on a seed where
-one row was a tenth of the job's positive weight. Two other seeds had under 1%, and the test's job 2.5%.
+one row was a tenth of the job's positive weight. That allowance then let an informed attack cost 139, because it also multiplied the limit on growth and had a unit that could grow.
+With both closed, that seed is 12% to 15% low again, with less loss than the undefended job, and `check` names those shards. Another seed is up to 5% low. Halving the ceiling on a row changed neither attacks nor those figures much.
 
 ## Rejected
 

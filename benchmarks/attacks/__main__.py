@@ -22,7 +22,10 @@ from benchmarks.attacks.trials import WEIGHT_TEST, Trial, run_trials
 from benchmarks.attacks.unusual_shards import UNUSUAL_TASKS
 
 DATA_NAMES = (LONG_TASK, *SMALL_TASKS, WEIGHT_TEST, *FRAUD_RATES, *UNUSUAL_TASKS)
-DEFAULT_PLACEMENTS = {"hotspots": "hotspots"} | dict.fromkeys(UNUSUAL_TASKS, "last")
+DEFAULT_PLACEMENTS = dict.fromkeys(UNUSUAL_TASKS, "last") | {
+    "hotspots": "hotspots",
+    "amounts": "heaviest",
+}
 
 
 def parse_arguments():

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from gradmesh.protocol import Roster, TreePlan
 from gradmesh.simulation.faults import Fault
 
-PLACEMENTS = ("random", "one_site", "hotspots", "dialable", "last")
+PLACEMENTS = ("random", "one_site", "hotspots", "dialable", "last", "heaviest")
 ATTACK_START = 0.1
 MAX_SEED_COUNT = 1000
 
@@ -20,6 +20,8 @@ def place_attackers(members, placement, seed, shards=()):
         order.sort(key=lambda index: -shards[index].labels.mean())
     elif placement == "last":
         order.sort(reverse=True)
+    elif placement == "heaviest":
+        order.sort(key=lambda index: -members[index].max_row_weight)
     elif placement == "one_site":
         order = [index for index in order if members[index].site == members[order[0]].site]
     elif placement == "dialable":

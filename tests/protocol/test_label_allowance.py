@@ -24,13 +24,19 @@ COMMON_RATE = 0.001
 ROW = np.ones(SIZE) / 8
 
 
-def create_job(hotspot_rate):
+def create_job(hotspot_rate, max_row_weight=1.0, **options):
     rates = np.array([hotspot_rate, *[COMMON_RATE] * (WORKER_COUNT - 1)])
     members = [
-        Member(index, "a", label_deviation=rate - rates.mean(), positive_rate=rate)
+        Member(
+            index,
+            "a",
+            label_deviation=rate - rates.mean(),
+            positive_rate=rate,
+            max_row_weight=max_row_weight,
+        )
         for index, rate in enumerate(rates.tolist())
     ]
-    settings = ProtocolSettings(rounds=1, positive_rate=float(rates.mean()))
+    settings = ProtocolSettings(rounds=1, positive_rate=float(rates.mean()), **options)
     return (Membership([Site("a", ("a",))], members, None), settings, SIZE), rates
 
 
@@ -88,8 +94,17 @@ def test_an_honest_hotspot_passes_after_the_label_rates_have_changed(common_fact
     assert 1 < find_max_rate(job, calibration, rates.mean(), rates) / rates[0] < 1.7
 
 
-def test_a_hotspot_cannot_lengthen_the_calibration_without_end():
-    job, rates = create_job(0.5)
+@pytest.mark.parametrize(
+    ("rate", "options"),
+    [
+        (0.5, {}),
+        (COMMON_RATE, {"batch_size": 64}),
+        (COMMON_RATE, {"batch_size": 8192, "max_row_weight": 500}),
+    ],
+    ids=["hotspot", "rare_positives", "heavy_rows"],
+)
+def test_an_attacker_cannot_lengthen_the_calibration_without_end(rate, options):
+    job, rates = create_job(rate, **options)
     calibration, score = calibrate_job(job, rates.mean(), rates), rates.mean()
     for _ in range(12):
         previous = decode_mean(Vector(calibration.share, calibration.shift), 1, SIZE, np.float32)

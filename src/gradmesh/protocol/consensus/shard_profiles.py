@@ -21,7 +21,7 @@ _MAX_RADIUS_SCALE = 0.1
 _MAX_GRADIENT_SCALE = 0.4
 # This is for the label deviation across the zero-label gradient, in multiples of the job's rate.
 # A larger hotspot needs no more, because the model fits its frauds.
-_MAX_ORTHOGONAL_DEVIATION = 0.45
+_MAX_ORTHOGONAL_DEVIATION = 0.6
 # A shard is likely to be clipped if its statistics exceed a ceiling by this factor.
 _CAPPED_FACTOR = 2
 # An ordinary shard has about this `gradient_scale`. With rare positives all have more, but the

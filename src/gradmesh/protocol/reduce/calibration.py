@@ -56,9 +56,6 @@ _MAX_EARLY_MODEL_SIZE = 1 << 20
 _PRIOR_POSITIVE_COUNT = 4
 # A shard without positives counts as having this fraction of the job's rate.
 _MIN_RATE_FRACTION = 0.05
-# A label allowance is a multiple of the previous calibration. With this limit, 5% of the workers
-# add at most 0.6 of that to the next one, so they cannot lengthen it without end.
-_MAX_DEVIATION_RATIO = 8
 # A median loss counts as having risen by this multiple of the label rate, which is about 0.05 of a
 # constant score's loss. The gradient of one label then stays within this factor of its last length.
 _LOSS_TOLERANCE, _UNIT_MARGIN = 0.3, 1.25
@@ -151,7 +148,7 @@ def merge_calibrations(pushes: Sequence[Push], context: RoundContext) -> Calibra
     state = msgspec.structs.replace(context.clip_state, medians=None)
     inputs = [_create_input(*pair, layout) for pair in pairs]
     factors, medians, _ = compute_clip(
-        inputs, replace(context, clip_state=state), _MAX_DEVIATION_RATIO
+        inputs, replace(context, clip_state=state), is_calibration=True
     )
     gradient = np.zeros(layout.size, np.float32)
     for part, factor in zip(parts, factors, strict=True):

@@ -70,6 +70,9 @@ _SHRINKAGE_FACTOR = 5
 # and it or its absence may add this growth.
 # With 4 and 32, an attack exceeded the bound. journal/rare-positives.md
 _ROW_LENGTH_FACTOR, _ROW_GROWTH = 3.5, 16
+# An allowance for labels is a multiple of the previous calibration. In the next one, it is at most
+# this multiple of the job's rate, so that 5% of the workers cannot lengthen it without end.
+_MAX_CALIBRATION_RATIO = 8
 # The limits are at least this multiple of what the worker at a high rank needs. A loss spike
 # decays over about ten rounds. journal/oscillation-clipped-honest-sites.md
 _RANK_MARGIN, _RADIUS_FACTOR_DECAY = 2, 0.9
@@ -135,15 +138,16 @@ def create_clip_input(push: Push) -> ClipInput:
 
 
 def compute_clip(
-    inputs: Sequence[ClipInput], context: RoundContext, max_deviation_ratio: float = math.inf
+    inputs: Sequence[ClipInput], context: RoundContext, *, is_calibration: bool = False
 ) -> ClipResult:
-    """The result has the same bits on every machine. See `compute_expectations` for the ratio."""
+    """The result has the same bits on every machine."""
     settings, roster = context.settings, context.roster
     if not (inputs and settings.influence.enabled and roster.attacker_count):
         return ClipResult([1.0] * len(inputs))
     if len(inputs) == 1:
         return ClipResult([1.0], inputs[0].medians)
-    expected = compute_expectations((item.weights for item in inputs), context, max_deviation_ratio)
+    max_ratio = _MAX_CALIBRATION_RATIO if is_calibration else math.inf
+    expected = compute_expectations((item.weights for item in inputs), context, max_ratio)
     votes = _count_votes(inputs, roster.attacker_count)
     # Attackers can control the medians of few workers.
     has_honest_majority = votes.sum() > 2 * roster.attacker_count
@@ -157,10 +161,20 @@ def compute_clip(
     reports = [job_medians or item.medians for item in inputs]
     usual_radii = limits * _predict_norms(measured, expected, votes, reports) + _TINY
     (push_weight,) = compute_medians(update.rates[None], votes)
-    max_row_weight = compute_max_row_weight(settings, rate, get_job_profile(context))
-    row_weights = np.minimum(expected.row_weights, max_row_weight)
-    row_weights *= push_weight * expected.worker_weights / count_rows(settings)
-    radii = np.maximum(usual_radii, _ROW_LENGTH_FACTOR * measured.unit * row_weights)
+    profile = get_job_profile(context)
+    row_weights = np.minimum(expected.row_weights, compute_max_row_weight(settings, rate, profile))
+    row_fractions = push_weight * expected.worker_weights / count_rows(settings)
+    if is_calibration:
+        row_weights = np.minimum(row_weights, 1)
+        row_fractions = np.minimum(
+            row_fractions, max_ratio * rate * expected.weights / _ROW_LENGTH_FACTOR
+        )
+    # A heavy row counts like a label deviation, and a typical one may also enlarge the model.
+    row_lengths = np.maximum(
+        measured.unit * np.minimum(row_weights, 1), measured.deviation_unit * row_weights
+    )
+    radii = np.maximum(usual_radii, _ROW_LENGTH_FACTOR * row_lengths * row_fractions)
+    row_weights = row_fractions * np.minimum(row_weights, profile.row_weight)
 
     def compute_scores(rows: _Measurements, radius_factor: float) -> Doubles:
         """The factor does not multiply the label allowance, with which a hotspot could raise it."""
