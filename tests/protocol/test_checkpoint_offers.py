@@ -33,3 +33,19 @@ def test_a_head_of_a_later_term_than_the_base_gets_a_checkpoint(
     replicator.offer_entries(link, is_root=False, has_stripes=False)
     messages = [call.args[-1] for call in link.offer_message.call_args_list]
     assert (CheckpointOffer(checkpoint, second.signed, head) in messages) == needs_checkpoint
+
+
+@pytest.mark.parametrize("pending_count", [0, 1])
+def test_no_batch_overlaps_a_pending_one(pending_count):
+    items = [create_item(BASE)]
+    while len(items) < 4:
+        items.append(create_item(items[-1].id))
+    link = Mock(head=items[0].id, committed_index=BASE.index)
+    link.get_key.return_value = BASE, items[2].id.index
+    link.count_pending_messages.return_value = pending_count
+    log = ReplicatedLog(BASE, items, BASE.index)
+    replicator = Replicator(log, Mock(), Mock(), Mock(), set(), lambda: None, Mock())
+
+    replicator.offer_entries(link, is_root=False, has_stripes=False)
+
+    assert link.offer_message.call_count == 1 - pending_count

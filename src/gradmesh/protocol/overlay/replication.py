@@ -147,7 +147,10 @@ class Replicator:
                 return None
             return max(log.base.index, key[1])
         if log.has_entry(link.head):
-            return link.head.index
+            # Another neighbor may have sent a part of the pending batch. A batch that overlaps it
+            # would arrive in the same situation, and so would each later one.
+            is_pending = key and key[1] > link.head.index and link.count_pending_messages("entries")
+            return None if is_pending else link.head.index
         return max(log.base.index, min(link.committed_index, last_index - 1))
 
     def _select_items(self, index: int) -> list[LogItem]:

@@ -63,7 +63,7 @@ class Router:
         # A site that was cut off as a whole has no better parents than its own.
         absent = {peer for peer in self._ancestors if not present_mask >> peer & 1}
         self.suspects = absent - {roster.get_leader(term)} if present_mask >> index & 1 else set()
-        for link in map(links.get_link, self._ancestors[:-1]):
+        for link in map(links.get_link, self._ancestors):
             # That worker may have started since it refused a dial.
             if link.asked_at == -math.inf:
                 link.asked_at = math.inf

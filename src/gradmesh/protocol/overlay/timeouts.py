@@ -34,7 +34,7 @@ class Timeouts:
     def leader_seconds(self) -> float:
         """How long a leader may take for an entry once it could have all pushes."""
         if not self._durations:
-            return self.network.start_timeout_seconds / 2 + _MAX_SLOWDOWN * self._backoff_seconds
+            return self.network.start_timeout_seconds + _MAX_SLOWDOWN * self._backoff_seconds
         seconds = _MAX_SLOWDOWN * max(self._backoff_seconds, self.round_seconds)
         return self.network.liveness_timeout_seconds + seconds
 
