@@ -174,7 +174,7 @@ def create_churn(worker_count, rounds, seed):
 
 
 def find_late_workers(log):
-    """Return those that the last 40 steps lack, or the last part with 0.15% of all rate."""
+    """Return those that the last 40 steps or 4 peak rates lack, or the end with 0.15% of all."""
     steps = log.list_steps()
     is_absent = ~np.array([unpack_mask(s.contributors, log.membership.index_count) for s in steps])
     rates = np.array([step.rate for step in steps])
@@ -183,7 +183,8 @@ def find_late_workers(log):
         @ is_absent
         / (log.settings.rounds / 2)
     )
-    return set(np.flatnonzero((missed > 0.0015) | is_absent[-40:].any(axis=0)).tolist())
+    count = max(40, np.searchsorted(rates[::-1].cumsum(), 4))
+    return set(np.flatnonzero((missed > 0.0015) | is_absent[-count:].any(axis=0)).tolist())
 
 
 @pytest.mark.parametrize("worker_count", [30, 90])

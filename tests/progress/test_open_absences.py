@@ -6,6 +6,7 @@ import pytest
 from gradmesh.optimizers import Optimizer
 from gradmesh.protocol import Step
 from gradmesh.protocol.progress.ledger import StepUpdate
+from gradmesh.protocol.wire.masks import unpack_mask
 from gradmesh.simulation.faults import Stall
 from gradmesh.training.layout import ParameterLayout, TensorSpec
 from tests.optimizers.steps import create_config
@@ -30,6 +31,17 @@ def test_under_steady_churn_an_unnamed_worker_has_its_fault_free_loss():
             optimizer.apply_step(Step(gradient, plan.position, 0))
     ratios = (1 + (model - centers) ** 2) / (1 + (centers.mean() - centers) ** 2)
     assert np.delete(ratios, log.summarize_weights().missing_workers).max() < 1.02
+
+
+def test_an_unnamed_worker_has_its_weight_in_a_model_with_a_long_memory():
+    log, weight = JobLog(20, 800), 1.0
+    log.append_rounds(570)
+    log.append_rounds(18, [5])
+    missing_workers = log.finish_job().missing_workers
+    for step in log.list_steps():
+        factor = unpack_mask(step.contributors, 20)[5] * step.weight_factors.get(5, 1)
+        weight += (factor - weight) * step.rate / 30
+    assert missing_workers or weight >= 0.98
 
 
 def test_an_absence_before_a_much_lower_rate_is_repaired():

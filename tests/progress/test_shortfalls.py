@@ -1,9 +1,11 @@
 """Which absences count against a worker, and which changes a repair may cross."""
 
+import numpy as np
 import pytest
 
 from gradmesh.protocol import Validation
 from gradmesh.protocol.progress.ledger import StepUpdate
+from gradmesh.protocol.wire.masks import unpack_mask
 from tests.progress.logs import JobLog
 from tests.progress.test_ledger import count_restores, start_churn
 from tests.steering.test_ledger import RATE, create_continuous_log
@@ -19,6 +21,38 @@ def test_no_step_of_a_late_absence_remains_in_the_model(worker_count, end, has_h
     log.append_rounds(end - 870, [5])
     assert not log.finish_job().missing_workers
     assert len({step.contributors for step in log.list_steps()[100:]}) == 1
+
+
+@pytest.mark.parametrize("max_repair_ratio", [0, None])
+@pytest.mark.parametrize("cause", ["churn", "expired_rows"])
+@pytest.mark.parametrize(("start", "end"), [(2900, 2940), (2700, 2704), (2955, 2960)])
+def test_an_unnamed_worker_has_its_weight_at_every_short_memory(
+    start, end, cause, max_repair_ratio
+):
+    log = JobLog(12, 3000, max_repair_ratio=max_repair_ratio)
+    if cause == "churn":
+        start_churn(log)
+    log.append_rounds(start - log.plan.position)
+    log.append_rounds(end - start, [5], has_expired_rows=cause == "expired_rows")
+    log.append_round(has_expired_rows=cause == "expired_rows")
+    missing_workers = log.finish_job().missing_workers
+    memories, weights = np.geomspace(1, 30, 20), np.ones(20)
+    for step in log.list_steps():
+        is_present = unpack_mask(step.contributors, 12)[5]
+        weights += (is_present * step.weight_factors.get(5, 1) - weights) * step.rate / memories
+    assert missing_workers or abs(weights - 1).max() < 0.025
+    assert max_repair_ratio == 0 or not missing_workers
+
+
+def test_a_lower_rate_does_not_shorten_the_start_of_an_added_worker():
+    log = JobLog(4)
+    log.append_rounds(300)
+    log.append_amendment("add", 4)
+    log.append_rounds(5)
+    log.append_amendment("set", overrides={RATE: 0.01})
+    while not log.plan.is_final:
+        log.append_round(rate=0.01 * (1 - log.plan.position / 1000))
+    assert (log.summarize_weights().missing_workers, log.plan.round) == ((4,), 1000)
 
 
 def test_a_dead_worker_does_not_turn_separate_absences_into_churn():

@@ -34,6 +34,8 @@ CHURN_DEFICIT_FACTOR = 0.25
 _MEMORY_FRACTION = 0.01
 # With momentum, Adam oscillates for this many steps at that rate, if the job is long enough.
 _MIN_MEMORY, _MAX_MEMORY_FRACTION = 5, 0.025
+# A model can forget much faster than that. Each of `fast_deviations` has this part of its memory.
+_FAST_MEMORY_FRACTIONS = 1 / np.array([4**power for power in range(1, 8)])
 
 ACCOUNT_TYPE = np.dtype(
     [
@@ -49,9 +51,11 @@ ACCOUNT_TYPE = np.dtype(
         ("initial_rate", "<f8"),  # `ModelProgress.scheduled_rate` before that.
         ("deficit", "<f8"),  # Discounted in proportion to the learning rate.
         ("surplus", "<f8"),  # As `deficit`, for the weight that its repayment has added.
-        ("former_deficit", "<f8"),  # The larger of those two when the peak rate was lowered.
+        ("fast_deviations", "<f8", len(_FAST_MEMORY_FRACTIONS)),  # Both, with shorter memories.
+        ("former_deficit", "<f8"),  # The larger of the two when the peak rate was lowered.
         ("recent_deficit", "<f8"),  # Discounted by `RECENT_DISCOUNT` in each step.
         ("initial_deficit", "<f8"),  # As `deficit`, for the steps before it was expected.
+        ("former_initial_deficit", "<f8"),  # As `former_deficit`, for `initial_deficit`.
         ("average_deficit", "<f8"),  # Its absence from the moving average of a continuous job.
         ("row_deficit", "<f8"),  # The mean part of the median's minibatches that its steps lack.
         ("present_seconds", "<f8"),  # In such a job, the time of its steps since its last absence.
@@ -125,6 +129,13 @@ def compute_memory(settings: ProtocolSettings) -> float:
     return max(2, min(_MIN_MEMORY, _MAX_MEMORY_FRACTION * rounds), _MEMORY_FRACTION * rounds)
 
 
+def compute_fast_speeds(model: ModelProgress, settings: ProtocolSettings) -> NDArray[np.float64]:
+    """Return the discount of each of `fast_deviations` for a schedule's factor of 1."""
+    memories = (compute_memory(settings) * _FAST_MEMORY_FRACTIONS).clip(1)
+    speeds: NDArray[np.float64] = model.former_speed / memories
+    return speeds
+
+
 def compute_decay(time_constant_count: float) -> float:
     """Return at least `exp(-time_constant_count)`, with portable bits."""
     decay = 1 / (1 + min(time_constant_count, 32) / 1024)
@@ -188,10 +199,16 @@ def record_step(
     discount_values(accounts["clipped_weight"], discount)
     for name in ("deficit", "surplus", "initial_deficit"):
         discount_values(accounts[name], factor / memory)
-    discount_values(accounts["former_deficit"], model.former_speed * factor / memory)
+    for name in ("former_deficit", "former_initial_deficit"):
+        discount_values(accounts[name], model.former_speed * factor / memory)
     discount_values(accounts["recent_deficit"], recent_discount)
-    for index, repaid_factor in repaid_factors.items():
-        accounts["surplus"][index] += factor / memory * (repaid_factor - 1)
+    if repaid_factors or is_absent.any() or accounts["fast_deviations"].any():
+        surpluses = np.zeros(len(accounts))
+        surpluses[list(repaid_factors)] = [value - 1 for value in repaid_factors.values()]
+        accounts["surplus"] += factor / memory * surpluses
+        discounts = (factor * compute_fast_speeds(model, settings)).clip(max=1)
+        discount_values(accounts["fast_deviations"], discounts)
+        accounts["fast_deviations"] += (is_absent + surpluses)[:, None] * discounts
     for index, clip_factor in clip_factors.items():
         accounts["clipped_weight"][index] += discount * (1 - clip_factor)
         accounts["clipped_rate"][index] += rate * (1 - clip_factor)
@@ -252,7 +269,7 @@ def _repay_debts(accounts: Table, round_sum: RoundSum, share: float) -> dict[int
     return factors
 
 
-def discount_values(values: NDArray[np.float64], discount: float) -> None:
+def discount_values(values: NDArray[np.float64], discount: NDArray[np.float64] | float) -> None:
     """A subnormal number is slow, and some libraries make the processor flush it to zero."""
     if np.count_nonzero(values):
         values *= (values > 1e-9) * (1 - discount)

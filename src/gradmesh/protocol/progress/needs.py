@@ -13,6 +13,7 @@ from gradmesh.protocol.progress.accounts import (
     RECENT_DISCOUNT,
     ModelProgress,
     compute_decay,
+    compute_fast_speeds,
     compute_memory,
 )
 from gradmesh.protocol.progress.repayment import RepaymentPlanner
@@ -38,6 +39,7 @@ class Forecast(NamedTuple):
     extension_rate: float = 0.0
     decay: float = 1.0
     surplus_decay: float = 1.0
+    fast_decays: NDArray[np.float64] | float = 1.0
     former_decay: float = 1.0
     recent_decay: float = 1.0
     repaid_shares: NDArray[np.float64] | float = 0.0
@@ -71,6 +73,7 @@ def compute_shortfalls(
     deviations = [
         accounts["deficit"] * forecast.decay,
         accounts["surplus"] * forecast.surplus_decay,
+        (accounts["fast_deviations"] * forecast.fast_decays).max(axis=1),
         accounts["former_deficit"] * forecast.former_decay,
     ]
     return Shortfalls(
@@ -105,12 +108,14 @@ def create_forecast(
     scheduled_sum = sum_remaining_factors(settings, model.max_position)
     time_constant_count = factor_sum / compute_memory(settings)
     decay = compute_decay(time_constant_count)
+    fast_counts = (factor_sum * compute_fast_speeds(model, settings)).tolist()
     return Forecast(
         share=factor_sum * repayment.unit_share,
         scheduled_rate=scheduled_sum * model.peak_rate,
         extension_rate=(factor_sum - scheduled_sum) * model.peak_rate,
         decay=decay,
         surplus_decay=decay,
+        fast_decays=np.array([compute_decay(count) for count in fast_counts]),
         former_decay=compute_decay(model.former_speed * time_constant_count),
         recent_decay=compute_decay(step_count * RECENT_DISCOUNT),
         repaid_shares=repayment.compute_repayable_shares(step_count),

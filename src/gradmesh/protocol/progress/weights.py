@@ -61,7 +61,8 @@ def summarize_weights(ledger: Ledger, membership: Membership) -> WeightSummary:
     was_absent = (accounts["absent_count"] > 0) | (accounts["recent_deficit"] > WEIGHT_TOLERANCE)
     is_complete = has_all_members(workers, was_absent)
     # A repayment ends in time, unless the job ends early.
-    forecast = Forecast(surplus_decay=float(ledger.has_result))
+    decay = float(ledger.has_result)
+    forecast = Forecast(surplus_decay=decay, fast_decays=decay)
     shortfalls = compute_shortfalls(
         model, forecast, is_strict=ledger.is_strict, is_complete=is_complete
     )
@@ -122,6 +123,7 @@ def _compute_other_limits(model: ModelProgress, is_added: Flags) -> NDArray[np.f
     decay = math.sqrt(1 - RECENT_DISCOUNT)
     limits = [
         1 - accounts["initial_deficit"],
+        1 - accounts["former_initial_deficit"],
         1 - is_added * (decay ** accounts["step_count"] - decay**model.step_count),
         (1 - RECENT_DISCOUNT) ** accounts["absent_count"],
         # A slow worker keeps its weight in each sum, but the model lacks the rows that it skips.
