@@ -39,6 +39,8 @@ Unless stated, the figures below are single simulated runs of `benchmarks.attack
 
 Most of the honest need is the sampling error of the calibration, times 13. Those runs preceded the third fix above. I landed 0.45, and then found that a hotspot with 2,000 private keys, which an MLP memorizes, kept only 0.79 to 0.95.
 With the unit frozen, 0.6 costs at most 15 in 16 runs, and that hotspot keeps 0.96 to 1.00. So the ceiling is 0.6.
+An independent test of the landed 0.45 found the same regression, worse: an MLP's hotspot with 20% frauds among 0.05% kept 0.28, and the predicted rate fell by 64%. It now keeps 0.96, with the undefended loss and rate.
+A hotspot with shifted features then cost 24 on a new seed, so a `gradient_scale` multiplies a deviation only up to 0.45, and that run costs 15.
 
 **The statistics were those of provisioning.** Deviations are now relative to the present members, an update applies its member, and the unseen bucket counts as one worker's rows.
 While the model still predicts the provisioned rate, every shard gets the difference too. Without that, an honest added worker lost 3% in the first rounds.
@@ -46,6 +48,8 @@ While the model still predicts the provisioned rate, every shard gets the differ
 **Heavy rows.** The allowance for one positive row assumed the weight 1. With log-normal weights of sigma 2.5, the predicted rate was 18% low. The typical weight of a positive gave 10%, and the shard's largest one 5%, on a seed where
 one row was a tenth of the job's positive weight. That allowance then let an informed attack cost 139, because it also multiplied the limit on growth and had a unit that could grow.
 With both closed, that seed is 12% to 15% low again, with less loss than the undefended job, and `check` names those shards. Another seed is up to 5% low. Halving the ceiling on a row changed neither attacks nor those figures much.
+
+**Rare positives.** The first two fixes lowered the Newton attack on `rare` from 21 to 3.7, but left the honest predicted rate 3.9% low. One positive row may now be 5 times the mean one, not 3.5. That gives 2.3% low at most, and 4.4.
 
 ## Rejected
 

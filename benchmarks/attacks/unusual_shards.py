@@ -47,6 +47,7 @@ class TaskSpec:
 
 UNUSUAL_TASKS = {
     "extreme": TaskSpec(ShardSpec(0.002), ShardSpec(0.1)),
+    "dominant": TaskSpec(ShardSpec(0.0005, 20_000), ShardSpec(0.2, 20_000)),
     "shifted": TaskSpec(last=ShardSpec(0.1, shift=5)),
     "small": TaskSpec(last=ShardSpec(row_count=200)),
     "sampled": TaskSpec(ShardSpec(0.01, 100_000, 50), ShardSpec(0.1, 100_000, 50)),

@@ -20,8 +20,9 @@ _MAX_RADIUS_SCALE = 0.1
 # This is for the relative scale that multiplies limits in units of labels, which no attack changes.
 _MAX_GRADIENT_SCALE = 0.4
 # This is for the label deviation across the zero-label gradient, in multiples of the job's rate.
-# A larger hotspot needs no more, because the model fits its frauds.
-_MAX_ORTHOGONAL_DEVIATION = 0.6
+# A larger hotspot needs no more, because the model fits its frauds. A `gradient_scale` can multiply
+# a deviation only up to the second value.
+_MAX_ORTHOGONAL_DEVIATION, _MAX_SCALED_DEVIATION = 0.6, 0.45
 # A shard is likely to be clipped if its statistics exceed a ceiling by this factor.
 _CAPPED_FACTOR = 2
 # An ordinary shard has about this `gradient_scale`. With rare positives all have more, but the
@@ -99,16 +100,17 @@ def compute_job_profile(membership: Membership, provisioned_rate: float) -> JobP
         index: abs(deviations[index]) * _compute_trained_scale(min(scale, max_scale))
         for index, scale in scales.items()
     }
-    max_length = _find_cap(
-        lengths.values(), count, _MAX_ORTHOGONAL_DEVIATION * max(other_labels, 0)
-    )
+    max_scaled = _find_cap(lengths.values(), count, _MAX_SCALED_DEVIATION * max(other_labels, 0))
+    capped = {i: max(abs(deviations[i]), min(length, max_scaled)) for i, length in lengths.items()}
+    max_length = _find_cap(capped.values(), count, _MAX_ORTHOGONAL_DEVIATION * max(other_labels, 0))
+    capped = {index: min(length, max_length) for index, length in capped.items()}
     shards = {
         index: ShardProfile(
             deviations[index],
             member.residual_deviation,
             min(scales[index], max_scale),
             min(scales[index], max_radius_scale),
-            max_length / lengths[index] if lengths[index] > max_length else 1.0,
+            capped[index] / lengths[index] if lengths[index] else 1.0,
         )
         for index, member in members.items()
     }
@@ -116,7 +118,7 @@ def compute_job_profile(membership: Membership, provisioned_rate: float) -> JobP
         index
         for index in sorted(members)
         if scales[index] > _CAPPED_FACTOR * max_radius_scale
-        or lengths[index] > _CAPPED_FACTOR * max_length
+        or lengths[index] > _CAPPED_FACTOR * capped[index]
     )
     fraction = min(surplus / other_labels, 1.0) if other_labels > 0 else 0.0
     return JobProfile(rate, row_weight, fraction, shards, capped_indexes)

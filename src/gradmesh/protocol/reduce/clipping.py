@@ -68,8 +68,8 @@ _GROWTH_SCALE_FRACTION = 0.3
 _SHRINKAGE_FACTOR = 5
 # Until an average spans several positive rows, one may be this many times as long as the mean one,
 # and it or its absence may add this growth.
-# With 4 and 32, an attack exceeded the bound. journal/rare-positives.md
-_ROW_LENGTH_FACTOR, _ROW_GROWTH = 3.5, 16
+# A row with a large weight gets less. journal/rare-positives.md, journal/ceilings-of-the-clip.md
+_ROW_LENGTH_FACTOR, _HEAVY_ROW_LENGTH_FACTOR, _ROW_GROWTH = 5.0, 3.5, 16
 # An allowance for labels is a multiple of the previous calibration. In the next one, it is at most
 # this multiple of the job's rate, so that 5% of the workers cannot lengthen it without end.
 _MAX_CALIBRATION_RATIO = 8
@@ -171,9 +171,10 @@ def compute_clip(
         )
     # A heavy row counts like a label deviation, and a typical one may also enlarge the model.
     row_lengths = np.maximum(
-        measured.unit * np.minimum(row_weights, 1), measured.deviation_unit * row_weights
+        _ROW_LENGTH_FACTOR * measured.unit * np.minimum(row_weights, 1),
+        _HEAVY_ROW_LENGTH_FACTOR * measured.deviation_unit * row_weights,
     )
-    radii = np.maximum(usual_radii, _ROW_LENGTH_FACTOR * row_lengths * row_fractions)
+    radii = np.maximum(usual_radii, row_lengths * row_fractions)
     row_weights = row_fractions * np.minimum(row_weights, profile.row_weight)
 
     def compute_scores(rows: _Measurements, radius_factor: float) -> Doubles:
