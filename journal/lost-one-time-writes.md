@@ -31,6 +31,9 @@ I had taken every omitted write for one that a flag suppresses. A probe on the e
 Now only a tensor's single write is assigned or refused on a model that differs. Several writes to one tensor are left to the loop, and prevent repairs from going back before them.
 So a `restore` can still lose the milestones of gradual pruning, if their flags are outside `loop_state`. That is an expected failure.
 
+A further independent test found that this also barred restores for a plain periodic write, as under `round % 10 == 5`. So while a worker is absent, the round of such a write now runs a second time.
+A write that recurs has no flag, and bars nothing. Without an absence there is no second run, because it would shift the loop's own counters.
+
 ## Limits and cost
 
 A pruning mask that depends on the weights gets the result of the discarded rounds, unless its flag is in `loop_state`.

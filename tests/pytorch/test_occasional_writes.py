@@ -160,6 +160,27 @@ def test_only_a_write_that_cannot_be_repeated_prevents_a_restore(target, has_loo
     assert positions == ([7, 8] if target == "weight" and not has_loop_state else [])
 
 
+@pytest.mark.parametrize("has_flags", [False, True])
+@pytest.mark.parametrize("target", ["mask", "frozen", "weight"])
+def test_during_an_absence_periodic_writes_prevent_a_restore_only_behind_flags(target, has_flags):
+    def run_body(position):
+        if position % 5 == 4 and not (has_flags and position in written_positions):
+            getattr(program.module, target).data[0] /= 2
+            written_positions.add(position)
+        program.module.weight.grad = torch.zeros(3)
+
+    program, written_positions, prevents_restore = Program(target), set(), False
+    program.loop.run_body = run_body
+    for position in range(17):
+        gradient = program.loop.compute_gradient(GradientTask(position, 1, position))
+        prevents_restore |= gradient.has_expired_rows
+        step = create_step([gradient], position, position)
+        program.loop.apply_step(replace(step, absent_shards=(1,)))
+
+    assert prevents_restore == has_flags
+    assert getattr(program.module, target)[:2].tolist() == [1 / 8, 1]
+
+
 def test_a_write_to_a_parameter_that_has_changed_since_is_refused_until_a_restart():
     program = Program("weight")
     states = program.run_rounds(range(12))

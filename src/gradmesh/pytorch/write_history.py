@@ -39,6 +39,7 @@ class WriteHistory:
         self._replica = replica
         self._writes: dict[int, _Write] = {}
         self._continuous_names: set[str] = set()
+        self._repeatable_names: set[str] = set()
         # The first two rounds that have written each tensor.
         self._positions: dict[str, list[int]] = {}
         # The latest round and what it has written.
@@ -53,6 +54,21 @@ class WriteHistory:
         """Return whether the rounds before `position` have a write that a repeat could lack."""
         writes = map(self._writes.get, range(position - _REPORTED_ROUND_COUNT, position))
         return any(write and not write.is_repeatable for write in writes)
+
+    def needs_second_body(self, position: int) -> bool:
+        """Return whether that could show that this round's write has no flag."""
+        write = self._writes.get(position)
+        if not write or write.is_repeatable or position in self._replica.write_kinds:
+            return False
+        # After a write to a parameter, a buffer's omitted value would look like another model's.
+        buffer_names = self._replica.flat_module.get_buffers().keys()
+        return write.names <= buffer_names or write.names.isdisjoint(buffer_names)
+
+    def record_second_body(self, position: int) -> None:
+        write = self._writes[position]
+        if write.names <= self._replica.written_samples.keys():
+            write.is_repeatable = True
+            self._repeatable_names |= write.names
 
     def record_round(self, position: int, edits: Settings, *, has_written: bool) -> None:
         """Call it after the first body of each run of a round.
@@ -114,13 +130,14 @@ class WriteHistory:
         is_first = all(min(self._positions.get(name, [position])) >= position for name in names)
         for name in names:
             self._positions[name] = sorted({*self._positions.get(name, ()), position})[:2]
+        has_no_flag = bool(loop_state) or names <= self._repeatable_names
         self._writes[position] = _Write(
             names,
             self._read_samples(),
             {name: tensors[name].detach().clone() for name in names & tensors.keys()},
             loop_state,
             FIRST_WRITE if is_first else LATER_WRITE,
-            is_repeatable=bool(loop_state) or (is_first and not is_trained),
+            is_repeatable=has_no_flag or (is_first and not is_trained),
         )
         for write in list(self._writes.values())[:-_MAX_COPY_COUNT]:
             write.values, write.samples = {}, {}
