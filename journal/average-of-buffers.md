@@ -17,4 +17,5 @@ With ten layers it lost 8% (0.1964 against 0.1821), so the exception went.
 
 **Test.** `tests/pytorch/test_model_averages.py`. The original case exports 0.464.
 
-**Cost.** A module with a buffer that always changes gets no average, which is worth 1% to 2% (continuous-jobs.md). A loop's checkpoint of 0.6.0 does not name its buffers, so its export is the latest model until the next checkpoint.
+**Cost.** A module with a buffer that always changes gets no average, which is worth 1% to 2% (continuous-jobs.md). A loop's checkpoint of 0.6.0 does not name its buffers, so any tensor that the last step has not trained counts as one.
+At first all its tensors did, and so did any integer counter. An independent test of the fix found that this cost a linear model 3%: `tests/pytorch/test_module_state.py`.

@@ -22,7 +22,9 @@ The figures below are from one lockstep run each, without processes. "Precision"
 | Percent above the best precision, by scikit-learn: diamonds | 0.0 | 0.3 | 1.0 | 2.3 | 4.4 | |
 | `gradmesh generate`, 0.3% | 1.6 | 0.8 | 0.2 | 0.0 | 0.1 | |
 
-I expected to need a precision that falls with the positive rate. The constant 2 was within 1% of the best on all but one set, so it is the default.
+The constant 2 was within 1% of the best on all but one set, so I first made it the default. That was wrong, because each of my sets had one column of many keys.
+An independent test with 20% positives and five columns of 10,000 weak keys had 8% more loss than before, and `flights` rose from +0.1% to +0.5%. The noise of keys grows with `p (1 - p)`, and adds up over columns.
+So the precision is 2 for each such column, rises with the root of the rate above 0.3%, and never exceeds the former default. A job with 20% positives and early stopping has its former penalty.
 
 ## A continuous network
 
@@ -59,4 +61,4 @@ Any other way to a constant model now gets a warning from `train`, `evaluate`, `
 
 **Tests.** `tests/training/test_defaults.py`, `test_baseline.py`, `tests/pytorch/test_penalized_tensors.py`, and `benchmarks/accuracy/rare_labels.py` on real processes. The three cases now have +1.5%, +4.0% over the initial model, and an AUC of 0.786.
 
-**Cost.** A logistic model has up to 0.7% more loss where keys have no effect. `export` of a continuous job asks the workers once more. Manifests have the resolved values, so a resumed job keeps its penalty.
+**Cost.** With a rare label, a logistic model had 0.7% more loss where the keys of one column have no effect. `export` of a continuous job asks the workers once more. Manifests have the resolved values, so a resumed job keeps its penalty.

@@ -16,8 +16,13 @@ In Python, `evaluate_files` ran the module of the previous job's directory, and 
 The tolerance of 2% is a guess for bfloat16 on other hardware. It has not been measured on a GPU. It tells `ReLU` from `GELU`.
 
 The probe binds its parameters to a module. A factory that returns one instance, or shares a submodule, would have kept them. That already let scoring disturb training
-(one job in six had the loss 0.535 for 0.40), so `TorchTrainer` now copies such a module.
+(one job in six had the loss 0.535 for 0.40).
 
-**Test.** `tests/pytorch/test_factory_edits.py`, and `test_a_module_that_every_call_returns_is_copied`.
+An independent test of the fix found two mistakes:
+
+- I first made a deep copy of any module with a shared tensor. Its closures then used the original, so a table stayed untrained, its hooks were lost, and `weight_norm` crashed. Now only the shared constants are copied, and a shared trainable parameter is refused.
+- The rows had only positive inputs, so an added sign went unnoticed. They now range from -4 to 4, and are positive only for a model that needs that.
+
+**Test.** `tests/pytorch/test_factory_edits.py`, and the tests of shared modules and constants in `test_trainer.py`.
 
 **Cost.** Each start creates one more module and scores 64 rows. Edits that affect only training mode, and a module that the caller imported and edited before its first call of gradmesh, are not detected at that time.

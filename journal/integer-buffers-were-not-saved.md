@@ -4,7 +4,7 @@
 
 **Cause.** A model is one float32 vector. Integer buffers are only in the learner's state.
 
-**Fix.** The export of a loop reads them from the checkpoint, without PyTorch. It is then the latest model, because the average may span a change of a mask.
+**Fix.** The export of a loop reads them from the checkpoint, without PyTorch. It is the latest model while the average may span a change of a mask. A single counter does not count as one.
 
 A factory's validation, best version and result have only the vector. I considered a float32 copy of each integer buffer in it. That would make every constant lookup table a dense tensor of each round, so I did not build it.
 Instead, every 32nd round and the last one compare the scores of a minibatch with the trained and the initial buffers, and a difference is refused with the remedy, float32. A counter that only training reads stays allowed.

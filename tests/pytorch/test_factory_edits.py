@@ -61,6 +61,8 @@ def job_path(workspace, monkeypatch):
         ("[numeric, self.keys(categorical)]", "[self.keys(categorical), numeric]", True),
         ("bucket_count, 4)", "bucket_count, 4, mode='sum')", True),
         ("=compute_loss)", "=lambda x, y: compute_loss(x, y, pos_weight=torch.tensor(9)))", True),
+        ("cat([numeric,", "cat([numeric.abs(),", True),
+        ("cat([numeric,", "cat([numeric.clamp(-3, 3),", True),
         ("import torch", "import torch  # A comment.", False),
         ("std=0.1", "std=0.01", False),
         ("numeric, categorical):", "numeric, categorical):\n        assert len(numeric)", False),
@@ -75,6 +77,12 @@ def test_a_job_refuses_code_that_computes_other_values(job_path, old, new, is_re
             create_checked_trainer(manifest)
     else:
         assert create_checked_trainer(manifest).layout.parameter_count
+
+
+def test_a_model_of_positive_inputs_is_compared_on_those(job_path):
+    write_source(job_path.parent, "cat([numeric,", "cat([numeric.log1p(),")
+    manifest = check_job(job_path).manifest
+    assert not manifest.probe.has_signed_inputs and create_checked_trainer(manifest)
 
 
 def test_a_model_with_random_scores_is_not_compared(job_path):

@@ -279,20 +279,31 @@ def test_state_of_another_optimizer_is_refused():
         create_replica(optim.SGD).load_state(create_replica(optim.Adam).save_state())
 
 
-@pytest.mark.parametrize("is_submodule", [False, True])
-def test_a_module_that_every_call_returns_is_copied(is_submodule):
-    def create_module():
-        module = Logistic()
-        module.numeric = shared.numeric
-        return module if is_submodule else shared
-
+def test_a_module_that_every_call_returns_is_refused():
     shared = Logistic()
-    trainer = TorchTrainer(ModelConfig(), create_module)
-    initial = trainer.create_parameters(0)
-    trainer.predict(np.ones_like(initial), BATCH)
-    assert np.array_equal(trainer.create_parameters(0), initial)
-    separate = TorchTrainer(ModelConfig(), lambda: copy.deepcopy(create_module()))
+    with pytest.raises(InputError, match=r"same parameter 'numeric\.weight'"):
+        run_rounds(TorchTrainer(ModelConfig(), lambda: shared), SOURCES, CONFIG)
+
+
+class ClosureModule(Logistic):
+    def __init__(self, scale, encoder):
+        super().__init__()
+        self.register_buffer("scale", scale)
+        self.encoder = encoder
+        self.compute_logits = lambda x, keys: Logistic.forward(self, self.encoder(x), keys)
+        self.numeric.weight.register_hook(torch.zeros_like)
+
+    def forward(self, numeric, categorical):
+        return self.compute_logits(self.scale * numeric, categorical)
+
+
+def test_shared_constants_keep_their_values_and_the_module_its_closures_and_hooks():
+    encoder = nn.Sequential(nn.Linear(3, 3)).requires_grad_(False)
+    constants = torch.full((3,), 2.0), encoder
+    separate = TorchTrainer(ModelConfig(), lambda: ClosureModule(*copy.deepcopy(constants)))
     expected = run_rounds(separate, SOURCES, CONFIG)
+    trainer = TorchTrainer(ModelConfig(), lambda: ClosureModule(*constants))
+    trainer.predict(np.ones_like(expected), BATCH)
     assert np.array_equal(run_rounds(trainer, SOURCES, CONFIG), expected)
 
 
@@ -325,7 +336,7 @@ def test_a_large_buffer_does_not_change_the_rate():
         module.register_buffer("mask", torch.ones(mask_size, mask_size))
         for parameter in module.parameters():
             nn.init.zeros_(parameter)
-        trainer = TorchTrainer(ModelConfig(), lambda: module)
+        trainer = TorchTrainer(ModelConfig(), lambda: copy.deepcopy(module))
         parameters = run_rounds(trainer, SOURCES, TrainingConfig(rounds=10, width_scaling=True))
         return trainer.layout.split_vector(parameters)["numeric.weight"]
 

@@ -5,6 +5,7 @@ from gradmesh.data.encoding import FeatureEncoding
 from gradmesh.errors import InputError
 from gradmesh.job import Job, load_job
 from gradmesh.training.regularization import resolve_l2
+from tests.training.problems import create_encoding
 
 
 def load_text(directory, text):
@@ -44,9 +45,7 @@ def test_key_without_effect_is_refused(tmp_path, text):
 @pytest.mark.parametrize(
     ("text", "expected"),
     [
-        ("", 2 / 1_024_000),
-        ("training.rounds = 30000", 2 / 1_024_000),
-        ('training.mode = "continuous"', 2 / 1_024_000),
+        ("", 8 / 1_024_000),
         ('model.kind = "mlp"', 8 / 1_024_000),
         ('model.kind = "mlp"\ntraining.rounds = 900', 3 * 8 / 1_024_000),
         ('model.kind = "mlp"\ntraining.rounds = 3000000', 0.004 * 0.3 * 500 / 1_024_000**0.5),
@@ -69,6 +68,22 @@ def test_default_penalty_of_a_continuous_network_has_a_warmup(tmp_path, text, ex
     encoding = FeatureEncoding(label="label", positive_rate=0.1, effective_row_count=1_024_000)
     _, training = resolve_l2(job.model, job.training, (), object(), encoding, [102_400] * 10)
     assert training.l2_warmup_rounds == expected
+
+
+@pytest.mark.parametrize(
+    ("rate", "column_count", "precision"),
+    [(0.001, 1, 2), (0.997, 3, 6), (0.012, 1, 4), (0.2, 5, 24)],
+)
+def test_a_logistic_model_has_a_lower_penalty_only_for_a_rare_label(
+    tmp_path, rate, column_count, precision
+):
+    job, encoding = (
+        load_text(tmp_path, "training.rounds = 900"),
+        create_encoding(1, column_count, 999),
+    )
+    encoding = msgspec.structs.replace(encoding, positive_rate=rate, effective_row_count=1_024_000)
+    model, _ = resolve_l2(job.model, job.training, (), object(), encoding, [102_400] * 10)
+    assert model.l2 * 1_024_000 == pytest.approx(precision)
 
 
 def test_the_warmup_of_the_penalty_counts_the_rows_that_are_read(tmp_path):

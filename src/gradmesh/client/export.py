@@ -1,6 +1,7 @@
 """Writes a job's model as a model file, from a worker's disk or over the network."""
 
 import logging
+import math
 from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
@@ -42,7 +43,12 @@ from gradmesh.provisioning.manifest import Manifest
 from gradmesh.storage.segments import CorruptLogError
 from gradmesh.training.model_file import save_tensors
 from gradmesh.training.module_state import read_module_state
-from gradmesh.training.moving_average import AveragingLearner, get_average, select_average
+from gradmesh.training.moving_average import (
+    MEMORY_DECAY_COUNT,
+    AveragingLearner,
+    get_average,
+    select_average,
+)
 from gradmesh.training.onnx_file import is_onnx_path
 from gradmesh.training.trainer import Trainer
 from gradmesh.worker.job_worker import (
@@ -196,12 +202,14 @@ def _export_checkpoint(
     state, learner_state = decode_job_state(checkpoint.job_state), checkpoint.learner_state
     trainer = None if manifest.job.model.kind == "external" else create_checked_trainer(manifest)
     if trainer is None:
-        layout, buffer_names, integers = read_module_state(learner_state)
+        layout, buffer_names, integers, mask_age = read_module_state(learner_state)
     else:
         layout, buffer_names, integers = trainer.layout, getattr(trainer, "buffer_names", []), {}
+        mask_age = math.inf
     average, model = None, learner_state.parameters
-    # The average may span a change of an integer buffer, such as a mask.
-    if manifest.job.training.is_continuous and not (state.ledger.has_result or integers):
+    training = manifest.job.apply_overrides(membership.overrides).training
+    spans_change = mask_age < MEMORY_DECAY_COUNT * training.decay_rounds
+    if training.is_continuous and not (state.ledger.has_result or spans_change):
         average = select_average(get_average(learner_state), model, layout, buffer_names)
     model = model if average is None else average
     trained = replace(

@@ -18,7 +18,8 @@ from gradmesh.training.trainer import Trainer
 def check_constant_model(manifest: Manifest, trainer: Trainer, model: FloatVector) -> None:
     """A factory without a probe may accept no random rows."""
     if manifest.probe or not manifest.job.model.factory:
-        check_score_range(trainer, model, manifest.encoding)
+        is_signed = not manifest.probe or manifest.probe.has_signed_inputs
+        check_score_range(trainer, model, manifest.encoding, is_signed)
 
 
 def check_quality(qualities: Sequence[SiteQuality]) -> None:

@@ -35,9 +35,11 @@ def compare_with_constant(log_loss: float, positive_rate: float, rows_name: str)
 
 
 @np.errstate(all="ignore")
-def check_score_range(trainer: Trainer, parameters: FloatVector, encoding: FeatureEncoding) -> None:
+def check_score_range(
+    trainer: Trainer, parameters: FloatVector, encoding: FeatureEncoding, is_signed: bool = True
+) -> None:
     """Find a model that ignores its inputs, without labelled rows."""
-    rows = create_probe_rows(encoding, np.random.RandomState(0))
+    rows = create_probe_rows(encoding, np.random.RandomState(0), is_signed)
     # A PyTorch module may write to its weights.
     scores = np.asarray(trainer.predict(parameters.copy(), rows), np.float64)
     if np.ptp(scores) <= _MIN_SCORE_RANGE * min(scores.mean(), 1 - scores.mean()):

@@ -145,7 +145,9 @@ def load_model(
     parameters = _join_tensors(path, tensors, trainer)
     if header.get(_CHECKSUM_KEY) != _compute_checksum(header, parameters):
         raise InputError(f"{path}: the checksum differs, so the model is corrupt. {_REMEDY}")
-    if probe and not probe.has_equal_scores(compute_probe(trainer, encoding)):
+    if probe and not probe.has_equal_scores(
+        compute_probe(trainer, encoding, probe.has_signed_inputs)
+    ):
         raise InputError(
             f"{path}: the factory {model_config.factory!r} computes other scores than the code "
             "that the file was trained with. Restore that code, or run from its directory."

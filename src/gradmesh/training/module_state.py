@@ -19,13 +19,15 @@ class ModuleState(NamedTuple):
     """What an export needs beside the vector.
 
     Attributes:
-        buffer_names: In a state of release 0.6.0, any tensor may be a buffer.
+        buffer_names: In a state of release 0.6.0, those that the last step has not trained.
         integer_buffers: The integer and boolean buffers that training has changed.
+        mask_age: The rounds since one of those may have changed, other than a single counter.
     """
 
     layout: ParameterLayout
     buffer_names: list[str]
     integer_buffers: dict[str, NDArray[Any]]
+    mask_age: float
 
 
 def read_module_state(state: LearnerState) -> ModuleState:
@@ -49,11 +51,24 @@ def read_module_state(state: LearnerState) -> ModuleState:
             "an earlier release wrote the job's newest checkpoint, which lacks the names of the "
             "module's tensors; run your program, and save the model there"
         )
+    stepped = set(content.get("stepped_indexes", ()))
+    unstepped_names = [name for index, (name, _) in enumerate(tensors) if index not in stepped]
+    integers = {
+        name: np.frombuffer(values, type_name).reshape(shape)
+        for name, (type_name, shape, values) in content.get("integer_buffers", {}).items()
+    }
+    masks = {name for name, item in integers.items() if item.size > 1 or item.dtype == bool}
     return ModuleState(
         ParameterLayout(TensorSpec(name, tuple(shape)) for name, shape in tensors),
-        content.get("buffer_names", [name for name, _ in tensors]),
-        {
-            name: np.frombuffer(values, type_name).reshape(shape)
-            for name, (type_name, shape, values) in content.get("integer_buffers", {}).items()
-        },
+        content.get("buffer_names", unstepped_names),
+        integers,
+        _compute_write_age(content, masks) if masks else math.inf,
     )
+
+
+def _compute_write_age(content: dict[str, Any], names: set[str]) -> int:
+    """The state has the rounds of occasional writes, but not their tensors."""
+    positions = [position for position, _ in content.get("write_kinds", ())]
+    if not positions or names.intersection(content.get("averaged_buffers", ())):
+        return 0
+    return int(content["position"] - max(positions))

@@ -28,6 +28,8 @@ from gradmesh.training.wrapper import LearnerWrapper
 # Consecutive models are nearly equal, and an update is a pass over all rows of every table.
 _INTERVAL_ROUNDS = 8
 _CHUNK_SIZE = 2**16
+# After this many times `decay_rounds`, earlier models are under 1e-6 of the average.
+MEMORY_DECAY_COUNT = 7
 
 
 def get_average(state: LearnerState) -> FloatVector:

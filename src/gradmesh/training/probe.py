@@ -5,6 +5,7 @@ or loss is not. journal/factory-probe.md compares this with a digest of the sour
 """
 
 import math
+from contextlib import suppress
 
 import numpy as np
 from msgspec import Struct
@@ -30,6 +31,7 @@ class Probe(Struct, frozen=True):
 
     logits: tuple[float, ...]
     loss: float
+    has_signed_inputs: bool
 
     def has_equal_scores(self, other: "Probe") -> bool:
         tolerance = _TOLERANCE * np.sqrt(np.mean(np.square(self.logits))) + 1e-5
@@ -42,31 +44,34 @@ class Probe(Struct, frozen=True):
 
 def record_probe(trainer: Trainer, encoding: FeatureEncoding) -> Probe | None:
     """Return None for a model that draws random numbers, or needs other parameters or rows."""
-    try:
-        first, second = (compute_probe(trainer, encoding) for _ in range(2))
-    except Exception:
+    for is_signed in (True, False):
         # Each library has its own error for values outside a function's domain.
-        return None
-    return first if first == second and np.isfinite([*first.logits, first.loss]).all() else None
+        with suppress(Exception):
+            first, second = (compute_probe(trainer, encoding, is_signed) for _ in range(2))
+            if first == second and np.isfinite([*first.logits, first.loss]).all():
+                return first
+    return None
 
 
 @np.errstate(all="ignore")
-def compute_probe(trainer: Trainer, encoding: FeatureEncoding) -> Probe:
+def compute_probe(trainer: Trainer, encoding: FeatureEncoding, is_signed: bool) -> Probe:
     # Unlike those of `default_rng`, its numbers are the same in every NumPy release.
     generator = np.random.RandomState(0)
     batch, parameters = (
-        create_probe_rows(encoding, generator),
+        create_probe_rows(encoding, generator, is_signed),
         _create_parameters(trainer, generator),
     )
     scores = np.asarray(trainer.predict(parameters, batch), np.float64).ravel()
     logits = np.clip(np.log(scores) - np.log1p(-scores), -_MAX_LOGIT, _MAX_LOGIT)
     loss = trainer.compute_loss(parameters, batch) if isinstance(trainer, LossProvider) else 0.0
-    return Probe(tuple(logits.round(6).tolist()), float(loss))
+    return Probe(tuple(logits.round(6).tolist()), float(loss), is_signed)
 
 
-def create_probe_rows(encoding: FeatureEncoding, generator: np.random.RandomState) -> Batch:
-    """The numeric inputs are positive, because a model may take their logarithms."""
-    numeric = generator.uniform(0.01, 1.99, (_ROW_COUNT, encoding.numeric_count))
+def create_probe_rows(
+    encoding: FeatureEncoding, generator: np.random.RandomState, is_signed: bool
+) -> Batch:
+    """Positive numeric inputs are for a model that needs them, as for a logarithm."""
+    numeric = generator.uniform(-4 if is_signed else 0.01, 4, (_ROW_COUNT, encoding.numeric_count))
     counts = [feature.bucket_count for feature in encoding.categorical_features]
     buckets = generator.rand(_ROW_COUNT, len(counts)) * counts + encoding.list_bucket_offsets()
     labels = np.arange(_ROW_COUNT, dtype=np.float32) % 2

@@ -1,5 +1,6 @@
 """The default of `model.l2`: see early-stopping.md and default-penalty.md in journal/."""
 
+import math
 from collections.abc import Collection, Sequence
 
 from msgspec.structs import replace
@@ -11,7 +12,10 @@ from gradmesh.training.learner import LearnerProvider
 from gradmesh.training.trainer import Trainer
 
 # The reciprocal variance of a Gaussian prior on each weight.
-_PRIOR_PRECISION, _LOGISTIC_PRIOR_PRECISION = 8.0, 2.0
+_PRIOR_PRECISION = 8.0
+# A rare label's keys have few positives and large effects. A logistic model then needs only this
+# precision for each column of many buckets, up to this rate of the rarer label.
+_RARE_LABEL_PRECISION, _RARE_LABEL_RATE, _MIN_LARGE_BUCKET_COUNT = 2.0, 0.003, 256
 # An endlessly trained network memorizes rare keys, unless `l2` is near the standard error of the
 # mean label. This is the factor on that: journal/continuous-jobs.md compares values.
 _NOISE_FACTOR = 0.6
@@ -32,7 +36,7 @@ def resolve_l2(
     encoding: FeatureEncoding,
     row_counts: Sequence[int],
 ) -> tuple[ModelConfig, TrainingConfig]:
-    """Set a network's penalty by its epochs, unless validation limits the overfitting.
+    """Set a penalty that grows with the epochs, unless validation limits the overfitting.
 
     A custom `Trainer` chooses its own. So does a PyTorch module, except with early stopping or
     in a continuous job.
@@ -44,13 +48,13 @@ def resolve_l2(
     row_count, rate, epoch_count = encoding.effective_row_count, encoding.positive_rate, 1.0
     built_in = replace(model, kind="mlp") if model.factory else model
     max_l2 = built_in.compute_l2(rate, row_count)
-    if built_in.kind == "logistic":
-        # Its objective is convex, so further epochs reach the same optimum.
-        return replace(model, l2=min(max_l2, _LOGISTIC_PRIOR_PRECISION / row_count)), training
     round_row_count = len(row_counts) * training.min_local_steps * training.batch_size
     if not training.early_stopping:
         epoch_count = max(1.0, training.horizon_rounds * round_row_count / row_count)
     precision = _PRIOR_PRECISION * epoch_count**0.5
+    if built_in.kind == "logistic":
+        precision = min(precision, _compute_rare_label_precision(encoding))
+        return replace(model, l2=min(max_l2, precision / row_count)), training
     if training.is_continuous:
         noise = _NOISE_FACTOR * (rate * (1 - rate) * row_count) ** 0.5
         precision = max(precision, noise, _BUCKET_FACTOR * encoding.bucket_count**0.5)
@@ -65,3 +69,11 @@ def resolve_l2(
     if has_sigmoid_layer and has_sigmoid_layer(create_example_batch(encoding)):
         l2 *= _SIGMOID_FACTOR
     return replace(model, l2=l2), training
+
+
+def _compute_rare_label_precision(encoding: FeatureEncoding) -> float:
+    """The noise that keys without an effect can add grows with the rate and with their columns."""
+    features, rate = encoding.categorical_features, encoding.positive_rate
+    column_count = sum(feature.bucket_count >= _MIN_LARGE_BUCKET_COUNT for feature in features)
+    rate_factor = math.sqrt(max(1, min(rate, 1 - rate) / _RARE_LABEL_RATE))
+    return _RARE_LABEL_PRECISION * max(1, column_count) * rate_factor

@@ -205,7 +205,7 @@ def create_checked_trainer(manifest: Manifest) -> Trainer:
             "install the model code that the job was provisioned with"
         )
     if expected := manifest.probe:
-        probe = compute_probe(trainer, manifest.encoding)
+        probe = compute_probe(trainer, manifest.encoding, expected.has_signed_inputs)
         if not (expected.has_equal_scores(probe) and expected.has_equal_loss(probe)):
             raise InputError(
                 f"model.factory = {manifest.job.model.factory!r} computes other scores or another "

@@ -3,9 +3,7 @@
 import random
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
-from copy import deepcopy
 from functools import cached_property, partial
-from weakref import WeakValueDictionary
 
 import numpy as np
 import torch
@@ -36,6 +34,7 @@ from gradmesh.training.pytorch.output_check import (
 )
 from gradmesh.training.pytorch.replica import Replica
 from gradmesh.training.pytorch.sampled_backward import MIN_DENSE_SIZE, SampledBackward
+from gradmesh.training.pytorch.shared_constants import SharedConstants
 from gradmesh.training.signatures import check_call
 from gradmesh.training.trainer import TRAINER_VERSION
 
@@ -54,7 +53,7 @@ class TorchTrainer:
 
     Args:
         config: Only `l2` is read. Its default is 0 here.
-        create_module: Returns a new module, or one to copy. Global generators are seeded before.
+        create_module: Returns a new module on every call. Global generators are seeded before.
         create_optimizer: Returns one optimizer or several. The default follows [training]. It
             is gradmesh's own optimizer, unless `create_scheduler` needs one of PyTorch's.
         create_scheduler: Called for each optimizer. The scheduler takes one step for each round.
@@ -78,10 +77,9 @@ class TorchTrainer:
         self._create_scheduler = create_scheduler or create_job_scheduler
         self._loss_function = loss_function
         self._has_evaluated = False
-        self._first_tensors = WeakValueDictionary[int, Tensor]()
-        flat_module = self._create_flat_module()
-        self._first_tensors.update({id(tensor): tensor for tensor in flat_module.get_tensors()})
-        module = flat_module.module
+        with _seed_global_generators(0):
+            flat_module = FlatModule(module := create_module().train())
+        self._constants = SharedConstants(module)
         if not isinstance(module, torch.jit.ScriptModule):
             check_call(module.forward, _INPUT_NAMES, f"{type(module).__name__}.forward")
         names = find_row_tables(module)
@@ -123,6 +121,11 @@ class TorchTrainer:
         # It holds the parameters of the last check, and only a validation needs it again.
         vars(self).pop("_scoring_module", None)
         flat_module = self._create_flat_module()
+        if self._version > 1 and (names := self._constants.list_trained_names(flat_module.module)):
+            raise InputError(
+                f"each call of the factory returns the same parameter {names[0]!r}, so scoring "
+                "would overwrite training; create the module inside the function, or copy it there"
+            )
         flat_module.layout = (
             self.layout if has_sparse_tables else ParameterLayout(self.layout.tensors)
         )
@@ -210,9 +213,7 @@ class TorchTrainer:
         """Tensors outside the vector, such as random integer buffers, always come from seed 0."""
         with _seed_global_generators(seed):
             module = self._create_module()
-        # Training and scoring bind other values to their modules, so these must share no tensor.
-        if any(id(t) in self._first_tensors for t in (*module.parameters(), *module.buffers())):
-            module = deepcopy(module)
+        self._constants.replace_constants(module)
         return FlatModule(module.train())
 
     def _create_replica(self, flat_module: FlatModule, config: TrainingConfig) -> Replica:
