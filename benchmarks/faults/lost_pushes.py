@@ -154,7 +154,11 @@ def run_variant(worker_count, round_count, name):
         model = worker.learner.get_parameters()
         errors.append(np.linalg.norm(model - optimum) / np.linalg.norm(optimum))
     lost_count = node_type.push_counts["sent"] - node_type.push_counts["received"]
-    return errors, lost_count / simulator.queue.now, not simulator.audit().violations
+    # The job is unfinished, so a worker may still owe a step.
+    audit = simulator.audit()
+    is_exact = not (audit.violations or audit.altered_sums or audit.relative_error)
+    is_complete = set(audit.missing_workers) <= set(audit.underweighted_workers)
+    return errors, lost_count / simulator.queue.now, is_exact and is_complete
 
 
 def save_plot(path, worker_count, results):
