@@ -44,12 +44,32 @@ def test_an_unnamed_worker_has_its_weight_at_every_short_memory(
     assert max_repair_ratio == 0 or not missing_workers
 
 
-def test_a_lower_rate_does_not_shorten_the_start_of_an_added_worker():
+@pytest.mark.parametrize("worker_count", [12, 30])
+@pytest.mark.parametrize("has_expired_rows", [False, True])
+def test_an_early_best_version_after_churn_is_repaired_at_most_once(worker_count, has_expired_rows):
+    log = JobLog(worker_count, 400, validation_rounds=10)
+    while (plan := log.plan).needs_gradients:
+        absent = [index for index in (1, 2, 3) if 2 * index <= plan.round < 12]
+        absent += [0] * (8 <= plan.round < 80)
+        losses = {item.index: abs(item.model.step_count - 40) for item in log.ledger.snapshots}
+        pair = abs(log.ledger.model.step_count - 40), losses.get(plan.reference_index)
+        validations = {i: Validation(*pair) for i in range(worker_count) if i not in absent}
+        is_expired = has_expired_rows and plan.round == 79
+        log.append_round(absent, validations=validations, has_expired_rows=is_expired)
+    is_restored_at_once = worker_count < 20 and not has_expired_rows
+    assert log.ledger.extension_rounds <= (100 if is_restored_at_once else 450)
+    if not has_expired_rows:
+        assert not log.summarize_weights().missing_workers
+        assert [step.weight for step in log.list_steps()] == [worker_count] * 40
+
+
+@pytest.mark.parametrize("is_added_first", [False, True])
+def test_a_lower_rate_lengthens_the_start_of_an_added_worker(is_added_first):
     log = JobLog(4)
     log.append_rounds(300)
-    log.append_amendment("add", 4)
-    log.append_rounds(5)
-    log.append_amendment("set", overrides={RATE: 0.01})
+    changes = [("set", {RATE: 0.01}), ("add", {})]
+    for action, overrides in changes[:: -1 if is_added_first else 1]:
+        log.append_amendment(action, 4, overrides=overrides)
     while not log.plan.is_final:
         log.append_round(rate=0.01 * (1 - log.plan.position / 1000))
     assert (log.summarize_weights().missing_workers, log.plan.round) == ((4,), 1000)

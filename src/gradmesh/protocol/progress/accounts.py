@@ -54,8 +54,7 @@ ACCOUNT_TYPE = np.dtype(
         ("fast_deviations", "<f8", len(_FAST_MEMORY_FRACTIONS)),  # Both, with shorter memories.
         ("former_deficit", "<f8"),  # The larger of the two when the peak rate was lowered.
         ("recent_deficit", "<f8"),  # Discounted by `RECENT_DISCOUNT` in each step.
-        ("initial_deficit", "<f8"),  # As `deficit`, for the steps before it was expected.
-        ("former_initial_deficit", "<f8"),  # As `former_deficit`, for `initial_deficit`.
+        ("initial_deficit", "<f8"),  # As `former_deficit`, for the steps before it was expected.
         ("average_deficit", "<f8"),  # Its absence from the moving average of a continuous job.
         ("row_deficit", "<f8"),  # The mean part of the median's minibatches that its steps lack.
         ("present_seconds", "<f8"),  # In such a job, the time of its steps since its last absence.
@@ -83,7 +82,7 @@ class ModelProgress(Struct, frozen=True, array_like=True):
         selected_position: That of the earlier version that early stopping has returned to.
         validation_excess: The validation loss that most workers have lost with the latest best
             versions, which the shards with high label rates have preferred.
-        former_rate: The peak rate at which `former_deficit` would decay as `deficit` does.
+        former_rate: The highest peak rate that `set` has lowered, or 0.
     """
 
     account_bytes: bytes
@@ -114,6 +113,12 @@ class ModelProgress(Struct, frozen=True, array_like=True):
         """The speed at which `former_deficit` decays, relative to `deficit`."""
         return min(1.0, self.peak_rate / self.former_rate) if self.former_rate else 1.0
 
+    def count_rounds_since(self, earlier: "ModelProgress") -> int:
+        """Return the rounds that a restore of `earlier` adds. A selected version is at the end."""
+        if self.selected_position is not None:
+            return self.position - earlier.position
+        return self.step_count - earlier.step_count
+
     def find_debtors(self) -> Flags:
         shares = self.share - self.accounts["initial_share"]
         is_debtor: Flags = self.accounts["debt"] > WEIGHT_TOLERANCE * shares
@@ -131,8 +136,8 @@ def compute_memory(settings: ProtocolSettings) -> float:
 
 def compute_fast_speeds(model: ModelProgress, settings: ProtocolSettings) -> NDArray[np.float64]:
     """Return the discount of each of `fast_deviations` for a schedule's factor of 1."""
-    memories = (compute_memory(settings) * _FAST_MEMORY_FRACTIONS).clip(1)
-    speeds: NDArray[np.float64] = model.former_speed / memories
+    speed = model.former_speed / compute_memory(settings)
+    speeds: NDArray[np.float64] = (speed / _FAST_MEMORY_FRACTIONS).clip(max=1)
     return speeds
 
 
@@ -197,9 +202,9 @@ def record_step(
     discount /= round_sum.weight * mean_share
     recent_discount = max(RECENT_DISCOUNT, discount)
     discount_values(accounts["clipped_weight"], discount)
-    for name in ("deficit", "surplus", "initial_deficit"):
+    for name in ("deficit", "surplus"):
         discount_values(accounts[name], factor / memory)
-    for name in ("former_deficit", "former_initial_deficit"):
+    for name in ("former_deficit", "initial_deficit"):
         discount_values(accounts[name], model.former_speed * factor / memory)
     discount_values(accounts["recent_deficit"], recent_discount)
     if repaid_factors or is_absent.any() or accounts["fast_deviations"].any():
@@ -227,7 +232,9 @@ def record_step(
         former_rate=model.former_rate,
     )
     if np.count_nonzero(is_contributing) < len(accounts):
-        accounts["initial_deficit"] += factor / memory * ~workers["is_expected"]
+        accounts["initial_deficit"] += (
+            model.former_speed * factor / memory * ~workers["is_expected"]
+        )
         accounts["debt"] += share * is_absent
         accounts["missed_count"] += is_absent
         accounts["missed_rate"] += rate * is_absent

@@ -50,6 +50,15 @@ def has_steady_churn(ledger: Ledger, settings: ProtocolSettings) -> bool:
     return is_overlapping and incomplete_rounds >= count_last_part_rounds(settings)
 
 
+def needs_restores(workers: Table, settings: ProtocolSettings) -> bool:
+    """Early stopping may select any version, and a small job can spare no worker in it."""
+    return bool(settings.validation_rounds) and is_small_job(workers)
+
+
+def may_restore(ledger: Ledger, workers: Table, settings: ProtocolSettings) -> bool:
+    return not has_steady_churn(ledger, settings) or needs_restores(workers, settings)
+
+
 def record_churn(ledger: Ledger, workers: Table, settings: ProtocolSettings) -> None:
     """Update `ledger`, whose model and round already include a step."""
     absent_counts = ledger.model.accounts["absent_count"]

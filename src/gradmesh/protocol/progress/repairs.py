@@ -24,6 +24,7 @@ from gradmesh.protocol.progress.accounts import (
 )
 from gradmesh.protocol.progress.ledger import Ledger
 from gradmesh.protocol.progress.needs import (
+    Forecast,
     Shortfalls,
     compute_shortfalls,
     create_forecast,
@@ -97,14 +98,19 @@ class RepairPlanner:
         is_ending = self._is_last_round and not (self._is_absent & self._is_live).any()
         unstable_rounds = churn.count_unstable_rounds(ledger, self._workers, self._settings)
         is_full = ledger.is_strict or (is_ending and not unstable_rounds)
-        max_rounds = self._max_rounds if is_full else self._max_minor_rounds
+        may_restore = is_full or churn.needs_restores(self._workers, self._settings)
+        max_rounds = self._max_rounds if may_restore else self._max_minor_rounds
         restore_points = [snapshots[index] for index in ledger.restore_indexes]
         if restore := self._select_restore(restore_points, self.is_claimant, max_rounds):
             return restore
         if is_full:
-            round_count = self.count_extension_rounds()
+            round_count = self._count_extension_rounds()
         else:
             round_count = self._count_churn_extension_rounds()
+        if round_count and self._model.selected_position is not None:
+            # Early stopping would discard most steps of a second extension again.
+            extension = Repair(0 if self._model.extension_rate else round_count)
+            return self._select_partial_restore(snapshots.values(), max_rounds) or extension
         if round_count and self._is_last_round:
             max_rounds = min(self._max_rounds, _MAX_RESTORE_RATIO * round_count)
             return self._select_partial_restore(snapshots.values(), max_rounds) or Repair(
@@ -126,7 +132,13 @@ class RepairPlanner:
         limits = unstable_rounds, _MAX_SETTLING_STEPS, self._max_rounds, self._model.position
         return Repair(min(limits), is_probe=True)
 
-    def count_extension_rounds(self) -> int:
+    def is_schedule_sufficient(self) -> bool:
+        """Return whether the present workers need no repair, if the job ends with these."""
+        is_complete = not (self._is_absent & self._is_live).any()
+        shortfalls = self._forecast_shortfalls(0, is_complete).largest
+        return bool((shortfalls[self._is_candidate] <= WEIGHT_TOLERANCE).all())
+
+    def _count_extension_rounds(self) -> int:
         """For `recent_deficit`, extend only at the end and in parts, so that the rate stays low.
 
         A higher rate would amplify a momentum that still lacks the worker.
@@ -154,7 +166,7 @@ class RepairPlanner:
         if self._is_small_job:
             is_awaited = self._workers["is_member"]
         for snapshot in self.select_restore_points(snapshots, is_claimant):
-            round_count = model.step_count - snapshot.model.step_count
+            round_count = model.count_rounds_since(snapshot.model)
             is_blocking = self._find_blocking_workers(snapshot)
             if round_count > max_rounds:
                 continue
@@ -169,19 +181,29 @@ class RepairPlanner:
     ) -> Repair | None:
         """Return to the latest checkpoint from which the schedule repairs its own absences."""
         for snapshot in sorted(snapshots, key=lambda item: -item.index):
-            round_count = self._model.step_count - snapshot.model.step_count
-            if snapshot.is_discarded or not (snapshot.certified and round_count):
+            round_count = self._model.count_rounds_since(snapshot.model)
+            # Without an absence since then, the same steps would follow.
+            counts = [item.accounts["missed_count"] for item in (snapshot.model, self._model)]
+            if snapshot.is_discarded or not snapshot.certified or np.array_equal(*counts):
                 continue
             if snapshot.index < self._ledger.min_restore_index or round_count > max_rounds:
                 break
             if self._find_blocking_workers(snapshot).any():
                 break
-            ledger = replace(self._ledger, model=snapshot.model)
-            planner = RepairPlanner(ledger, self._workers, self._is_present, self._settings)
-            shortfalls = planner._forecast_shortfalls(0, self._is_complete).largest
+            shortfalls = self._forecast_restore(snapshot.model).largest
             if (shortfalls[self.is_claimant] <= TARGET_TOLERANCE).all():
                 return Repair(round_count, snapshot)
         return None
+
+    def _forecast_restore(self, saved: ModelProgress) -> Shortfalls:
+        """Early stopping may select the next version again, so no later step counts for that."""
+        ledger = replace(self._ledger, model=saved)
+        if self._model.selected_position is not None:
+            return compute_shortfalls(
+                saved, Forecast(), is_strict=ledger.is_strict, is_complete=True
+            )
+        planner = RepairPlanner(ledger, self._workers, self._is_present, self._settings)
+        return planner._forecast_shortfalls(0, self._is_complete)
 
     def _find_blocking_workers(self, snapshot: Snapshot) -> Flags:
         """Select those whose training since `snapshot` the job could not repeat now."""

@@ -12,6 +12,7 @@ from gradmesh.protocol.progress.accounts import (
     find_decay_position,
     sum_weights,
 )
+from gradmesh.protocol.progress.churn import count_unstable_rounds
 from gradmesh.protocol.progress.ledger import Ledger
 from gradmesh.protocol.progress.participation import is_small_job
 from gradmesh.protocol.progress.schedule import compute_factor, sum_remaining_factors
@@ -33,7 +34,7 @@ class RepaymentPlanner:
     """A worker's *surplus* is its weight factor minus 1.
 
     Surpluses end early enough for a model that forgets to return to the objective's optimum.
-    After churn, a debt that would name its worker gets the further steps that the result tolerates.
+    Under churn, a debt that would name its worker gets the further steps that the result tolerates.
 
     Attributes:
         unit_share: The share that a schedule's factor of 1 gives.
@@ -52,7 +53,7 @@ class RepaymentPlanner:
         self._end_position = self._last_position = find_decay_position(
             ratio, recent_ratio, settings
         )
-        if not ledger.is_strict:
+        if not ledger.is_strict and count_unstable_rounds(ledger, workers, settings):
             self._last_position = find_decay_position(CHURN_DEFICIT_FACTOR * ratio, ratio, settings)
 
     def plan_factors(self) -> dict[int, float]:

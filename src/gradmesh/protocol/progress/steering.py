@@ -45,13 +45,10 @@ def scale_peak_rate(model: ModelProgress, ratio: float) -> ModelProgress:
     """Debts are then repaid at the new rate. At a lower one, the model recovers more slowly."""
     if ratio < 1:
         accounts = model.copy_accounts()
-        is_open = accounts["former_deficit"].any() or accounts["former_initial_deficit"].any()
-        former_rate = max(model.peak_rate, model.former_rate * is_open)
+        former_rate = max(model.peak_rate, model.former_rate)
         deficits = [accounts[name] for name in ("deficit", "surplus", "former_deficit")]
         accounts["former_deficit"] = np.maximum.reduce(deficits)
-        deficits = [accounts["initial_deficit"], accounts["former_initial_deficit"]]
-        accounts["former_initial_deficit"] = np.maximum.reduce(deficits)
-        model = replace(model, account_bytes=accounts.tobytes(), former_rate=float(former_rate))
+        model = replace(model, account_bytes=accounts.tobytes(), former_rate=former_rate)
     return replace(model, scheduled_factor=model.scheduled_factor / ratio)
 
 

@@ -149,7 +149,7 @@ class _TransitionBuilder:
         elif ledger.model.position == settings.rounds:
             self._select_result(round_sum, parts)
         elif round_sum.weight:
-            if settings.is_continuous or churn.has_steady_churn(ledger, settings):
+            if settings.is_continuous or not churn.may_restore(ledger, self._workers, settings):
                 # A restore needs all who have trained since its checkpoint.
                 ledger.restore_indexes = ()
             elif round_sum.contributors != self._parent.contributors:
@@ -254,7 +254,7 @@ class _TransitionBuilder:
 
     def _restore_snapshot(self, snapshot: Snapshot, reason: str) -> int:
         ledger = self._ledger
-        count = max(0, ledger.model.step_count - snapshot.model.step_count)
+        count = max(0, ledger.model.count_rounds_since(snapshot.model))
         ledger.restore_indexes = tuple(i for i in ledger.restore_indexes if i <= snapshot.index)
         self._load_checkpoint(snapshot, snapshot.model)
         self._record_repeat(count, reason)
@@ -335,7 +335,7 @@ class _TransitionBuilder:
         planner = RepairPlanner(
             replace(ledger, model=model), self._workers, is_present, self._settings
         )
-        if not planner.count_extension_rounds():
+        if planner.is_schedule_sufficient():
             ledger.model = model
             ledger.round += count
             ledger.complete_round += count
@@ -382,7 +382,7 @@ class _TransitionBuilder:
             if not (best := self._snapshots[best_indexes[-1]]).certified:
                 return
             self._load_checkpoint(best, stopping.select_version(ledger.model, best.model))
-            self._prevent_restores()
+            ledger.restore_indexes = ()
         ledger.model = stopping.replace_best_versions(ledger.model, best_indexes[:-1])
         ledger.has_result = not (is_worse or ledger.model.best_indexes)
 

@@ -123,7 +123,6 @@ def _compute_other_limits(model: ModelProgress, is_added: Flags) -> NDArray[np.f
     decay = math.sqrt(1 - RECENT_DISCOUNT)
     limits = [
         1 - accounts["initial_deficit"],
-        1 - accounts["former_initial_deficit"],
         1 - is_added * (decay ** accounts["step_count"] - decay**model.step_count),
         (1 - RECENT_DISCOUNT) ** accounts["absent_count"],
         # A slow worker keeps its weight in each sum, but the model lacks the rows that it skips.
