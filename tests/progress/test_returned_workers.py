@@ -7,7 +7,7 @@ import pytest
 
 from gradmesh.protocol.wire.masks import list_indexes
 from tests.progress.logs import JobLog
-from tests.progress.test_ledger import count_restores, create_churn
+from tests.progress.test_ledger import count_restores, create_churn, start_churn
 
 NAMES_LATE_RETURNS = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="the model may have forgotten a late worker"
@@ -116,3 +116,14 @@ def test_a_restore_point_outlasts_the_departure_that_postpones_its_restore():
     log.append_rounds(1, [3])
     assert not log.finish_job().missing_workers
     assert (count_restores(log), log.ledger.extension_rounds) == (1, 4)
+
+
+def test_one_more_absence_during_the_last_steps_does_not_end_the_repair_after_churn():
+    log = JobLog(30, 200)
+    start_churn(log)
+    log.append_rounds(160)
+    log.append_rounds(30, [7], has_expired_rows=True)
+    while log.plan.round < 205:
+        log.append_round()
+    log.append_rounds(2, [8], has_expired_rows=True)
+    assert not log.finish_job().missing_workers

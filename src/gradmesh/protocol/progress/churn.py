@@ -39,8 +39,10 @@ def count_unstable_rounds(ledger: Ledger, workers: Table, settings: ProtocolSett
     return max(0, missed_round + period - ledger.round)
 
 
-def has_probe_failed(ledger: Ledger, workers: Table, settings: ProtocolSettings) -> bool:
-    return 0 < ledger.probe_round < _find_missed_round(ledger, workers, settings)
+def count_failed_probes(ledger: Ledger, workers: Table, settings: ProtocolSettings) -> int:
+    """Count those since the last stable period."""
+    has_failed = 0 < ledger.probe_round < _find_missed_round(ledger, workers, settings)
+    return ledger.failed_probe_count + has_failed
 
 
 def has_steady_churn(ledger: Ledger, settings: ProtocolSettings) -> bool:
@@ -68,7 +70,7 @@ def record_churn(ledger: Ledger, workers: Table, settings: ProtocolSettings) -> 
     if not absent_counts.any(where=is_live):
         ledger.complete_round, ledger.overlap_count = ledger.round, 0
         if ledger.probe_round and not count_unstable_rounds(ledger, workers, settings):
-            ledger.probe_round = 0
+            ledger.probe_round = ledger.failed_probe_count = 0
         return
     weight = sum_weights(workers, is_live & workers["is_expected"]) or 1.0
     departed_fraction = sum_weights(workers, is_live & (absent_counts == 1)) / weight

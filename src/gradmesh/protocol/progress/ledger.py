@@ -45,6 +45,7 @@ class Ledger(Struct, kw_only=True, dict=True):
         outage_deficit: As `deficit`, for the part of the weight that outages have lacked.
         is_strict: Whether the job has never had churn.
         probe_round: The round since which the job adds steps to see if its churn has ended, or 0.
+        failed_probe_count: The earlier such attempts that a departure has ended.
         contributors: Those of the entry, if it is a step.
         required: The workers for which the next round waits up to the start timeout.
         has_result: Whether the model is final, certified or not.
@@ -83,6 +84,7 @@ class Ledger(Struct, kw_only=True, dict=True):
     weight_factors: dict[int, float] = {}
     is_strict: bool = True
     probe_round: int = 0
+    failed_probe_count: int = 0
     needs_validation: bool = False
     has_result: bool = False
     has_unverified_weights: bool = False

@@ -43,6 +43,8 @@ _MAX_REPAIR_RATIO = 2.0
 _MINOR_REPAIR_RATIO = 0.05
 # One extension adds at most this many steps for `recent_deficit`.
 _MAX_SETTLING_STEPS = 20
+# A job ends under churn once departures have ended this many probes.
+_MAX_PROBE_COUNT = 3
 # A model that forgets slowly overweights a worker that repays more of the remaining rate than this.
 _MAX_EXTENDED_FRACTION = 0.25
 # A restore may take this many times the rounds of an extension, which could overfit the model.
@@ -119,13 +121,15 @@ class RepairPlanner:
         if round_count or not is_ending:
             return Repair(round_count)
         # A short restore can succeed between two absences of a worker that keeps failing.
-        max_rounds = min(max_rounds, count_last_part_rounds(self._settings))
+        max_rounds = min(self._max_rounds, count_last_part_rounds(self._settings))
         restore = self._select_restore(restore_points, self._is_candidate, max_rounds)
         return restore or self._plan_probe(unstable_rounds)
 
     def _plan_probe(self, unstable_rounds: int) -> Repair:
         """Add steps until a stable period permits a full repair, or a member leaves again."""
-        if churn.has_probe_failed(self._ledger, self._workers, self._settings):
+        # A worker in a crash loop would end each further probe too.
+        max_count = 1 if (self._is_candidate & ~self.is_claimant).any() else _MAX_PROBE_COUNT
+        if churn.count_failed_probes(self._ledger, self._workers, self._settings) >= max_count:
             return Repair()
         if not (self._forecast_shortfalls(0).largest[self._is_candidate] > WEIGHT_TOLERANCE).any():
             return Repair()
@@ -180,11 +184,12 @@ class RepairPlanner:
         self, snapshots: Iterable[Snapshot], max_rounds: int
     ) -> Repair | None:
         """Return to the latest checkpoint from which the schedule repairs its own absences."""
+        missed_counts = self._model.accounts["missed_count"]
         for snapshot in sorted(snapshots, key=lambda item: -item.index):
             round_count = self._model.count_rounds_since(snapshot.model)
             # Without an absence since then, the same steps would follow.
-            counts = [item.accounts["missed_count"] for item in (snapshot.model, self._model)]
-            if snapshot.is_discarded or not snapshot.certified or np.array_equal(*counts):
+            has_missed = snapshot.model.accounts["missed_count"] < missed_counts
+            if snapshot.is_discarded or not (snapshot.certified and has_missed.any()):
                 continue
             if snapshot.index < self._ledger.min_restore_index or round_count > max_rounds:
                 break

@@ -243,7 +243,8 @@ class _TransitionBuilder:
         if count:
             ledger.repair_rounds += count
             if is_probe:
-                ledger.probe_round = ledger.round
+                failed_count = churn.count_failed_probes(ledger, self._workers, self._settings)
+                ledger.probe_round, ledger.failed_probe_count = ledger.round, failed_count
             else:
                 ledger.restore_indexes = ()
             ledger.model = replace(ledger.model, position=ledger.model.position - count)

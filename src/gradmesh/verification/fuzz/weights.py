@@ -19,8 +19,10 @@ _WEIGHT_TOLERANCE = 0.02
 _RECONNECTION_TIMEOUTS = 3
 # A job has churn after this many first absences of at most this fraction of the contributors.
 _CHURN_COUNT, _CHURN_FRACTION = 3, 0.1
-# It can then name the workers that the last steps lack: 40, or as many as sum to 20 peak rates.
-_RECENT_STEP_COUNT, _RECENT_PEAK_RATE_COUNT = 40, 20
+# It can then name the workers that the last steps lack: 40, or as many as sum to 4 memories.
+_RECENT_STEP_COUNT, _RECENT_MEMORY_COUNT = 40, 4
+# It may do so only if one of this many last steps lacks a member.
+_STABLE_STEP_COUNT = 32
 # A model takes up to half of its schedule, or this many steps, to recover from an absence.
 _MIN_RECOVERY_ROUNDS = 64
 # Repayment ends up to this many steps before a job does, so a shorter one has none.
@@ -193,7 +195,7 @@ def _compute_loss_ratio(model: FloatVector, expected: FloatVector, indexes: list
 
 
 def _check_repairs(trial: Trial, result: _Result, report: HistoryReport) -> bool:
-    """Return whether the limit on repairs leaves at most one pass of the schedule."""
+    """Return whether repairs have reached their limit or, in a large job, repeated all of it."""
     rounds = trial.case.scenario.settings.rounds
     # A worker that has never reported its empty shard counts as absent from every step.
     unreported = trial.case.empty_workers.intersection(result.trained.missing_workers)
@@ -209,7 +211,8 @@ def _check_repairs(trial: Trial, result: _Result, report: HistoryReport) -> bool
     if added_rounds > min(2 * rounds, limit):
         message = f"repairs added {added_rounds} rounds, but the absences allow only {limit}"
         report.add_finding("repair_length", message)
-    return added_rounds >= rounds
+    is_exempt = sizes[-1] < MEMBERS_PER_ATTACKER and not _has_churn(result)
+    return added_rounds >= (2 * rounds if is_exempt else rounds)
 
 
 def _check_named_workers(
@@ -228,10 +231,11 @@ def _check_named_workers(
         unexplained -= {index for index in shares if shares[index] < 1 - _WEIGHT_TOLERANCE}
     if is_at_bound:
         unexplained.difference_update(*(step.absent for step in result.model_steps))
-    elif _has_churn(result):
+    elif _has_churn(result) and any(step.absent for step in result.steps[-_STABLE_STEP_COUNT:]):
         steps = result.model_steps[::-1]
         rates = np.array([step.round_sum.rate for step in steps])
-        count = int(np.searchsorted(rates.cumsum(), _RECENT_PEAK_RATE_COUNT * rates.max())) + 1
+        memory = np.clip(trial.case.scenario.settings.rounds / 40, 2, 5) * rates.max()
+        count = int(np.searchsorted(rates.cumsum(), _RECENT_MEMORY_COUNT * memory)) + 1
         unexplained.difference_update(*(s.absent for s in steps[: max(count, _RECENT_STEP_COUNT)]))
     for time, _, _, indexes in reversed(trial.entries):
         if time <= last.time:
