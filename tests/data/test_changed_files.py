@@ -166,11 +166,9 @@ def test_file_that_is_overwritten_by_an_empty_one_keeps_its_rows(worker, name, i
         worker.append_bytes(name, content)
     assert worker.read_rows(scan_count=3) == list(range(20))
     assert worker.events == ["file_rejected"]
+    worker.assert_restart_rejects(f"{name}: the file has become empty", range(10))
     worker.append_bytes("new.csv", HEADER + format_rows(20, 30))
-    assert worker.read_rows(scan_count=3) == list(range(30))
-    worker.assert_restart_rejects(
-        f"{name}: the file has become empty", [*range(10), *range(20, 30)]
-    )
+    assert worker.read_rows(scan_count=3) == [*range(10), *range(20, 30)]
     worker.append_bytes(name, HEADER)
     assert worker.restart_shard() == [*range(10), *range(20, 30)]
 
@@ -374,8 +372,16 @@ def test_slow_export_of_the_same_rows_loses_none_and_delays_no_file_for_long(wor
     for start in range(4200, 6000, 60):
         worker.append_bytes("export.csv", content[start : start + 60])
         rows = worker.read_rows(scan_count=1)
-        assert [row for row in rows if row not in range(20, 30)] == expected
-    assert rows == sorted([*expected, *range(20, 30)])
+        assert rows == sorted([*expected, *range(20, 30 if start >= 4800 else 20)])
+
+
+def test_rows_that_move_out_of_an_emptied_file_count_once(worker):
+    worker.append_bytes("today.csv", HEADER + format_rows(10, 20))
+    worker.restart_shard()
+    worker.append_bytes("day-1.csv", HEADER + format_rows(15, 20) + format_rows(10, 15))
+    (worker.path / "today.csv").write_bytes(b"")
+    assert [worker.read_rows(scan_count=1) for _ in range(4)] == [list(range(20))] * 4
+    assert "today.csv: the file has become empty" in worker.shard.rejected_files[0]
 
 
 @pytest.mark.parametrize("name", ["log.csv.1", "renamed.csv"])

@@ -267,9 +267,10 @@ def append_row_groups(root, start, stop):
 
 @pytest.mark.parametrize("is_restarted", [False, True])
 def test_growing_table_has_each_current_row_once(root, worker, is_restarted):
-    def assert_epoch(expected):
+    def assert_epoch(previous, expected):
         if is_restarted:
             worker.restart_shard()
+            assert worker.read_epoch() == list(previous)
         worker.shard.scan_directory()
         assert worker.read_epoch() == list(expected)
 
@@ -278,10 +279,10 @@ def test_growing_table_has_each_current_row_once(root, worker, is_restarted):
     worker.restart_shard()
     assert worker.read_epoch() == list(range(3000))
     writers.delete_delta_rows(root, range(30))
-    assert_epoch(range(30, 3000))
+    assert_epoch(range(3000), range(30, 3000))
     append_row_groups(root, 3000, 4000)
     assert DeltaTable(root).optimize.compact()["numFilesRemoved"] == 3
-    assert_epoch(range(30, 4000))
+    assert_epoch(range(30, 3000), range(30, 4000))
 
 
 def test_vacuumed_files_are_replaced_before_the_next_scan(root, worker):

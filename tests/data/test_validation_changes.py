@@ -9,7 +9,10 @@ import numpy as np
 import pyarrow as pa
 import pytest
 import xxhash
+from msgspec.structs import replace
 
+from gradmesh.data.encoding import TimestampFeature
+from tests.data import splits
 from tests.data.splits import (
     IDENTITIES,
     apply_change,
@@ -239,7 +242,7 @@ def test_records_of_release_0_6_keep_the_validation_of_a_growing_log(tmp_path, i
     with open_worker(tmp_path, identity) as worker:
         initial = apply_change(worker, 0)
     record = msgspec.msgpack.decode((path := tmp_path / "state/validation.bin").read_bytes()[8:])
-    del record["versions_digest"], record["samples"]
+    del record["versions_digest"], record["samples"], record["missing_files"]
     content = msgspec.msgpack.encode(record | {"files": [entry[:4] for entry in record["files"]]})
     path.write_bytes(xxhash.xxh3_64_digest(content) + content)
     history = json.loads((path := tmp_path / "state/shard-files.json").read_text())
@@ -249,6 +252,42 @@ def test_records_of_release_0_6_keep_the_validation_of_a_growing_log(tmp_path, i
     with open_worker(tmp_path, identity) as worker:
         assert worker.shard.row_count == 1000
         assert apply_change(worker, 10) > initial and worker.events == []
+
+
+@pytest.mark.parametrize(("name", "is_edited"), [("account_opened", False), ("last_updated", True)])
+def test_another_date_neither_feigns_nor_hides_an_edit(tmp_path, monkeypatch, name, is_edited):
+    def write_day(day, offset=0):
+        rows = 1000 * day + np.arange(1000, dtype=np.int32)
+        times = {"time": np.full(1000, 19_000 + day, np.int32), name: rows % 50 + 100 * offset}
+        columns = {key: pa.array(days, pa.date32()) for key, days in times.items()}
+        write_rows(tmp_path, f"{day}.csv", rows, amount=rows % 997 + offset, **columns)
+
+    features = TimestampFeature(name=name), TimestampFeature(name="time")
+    monkeypatch.setattr(splits, "ENCODING", replace(splits.ENCODING, timestamp_features=features))
+    for day in range(3):
+        write_day(day)
+    with open_worker(tmp_path, "values") as worker:
+        (tmp_path / "shard/0.csv").unlink()
+        write_day(3)
+        if is_edited:
+            write_day(1, offset=1)
+        assert bool(apply_change(worker, 10)) == (not worker.events) == (not is_edited)
+
+
+@pytest.mark.parametrize("has_grown", [False, True])
+def test_numbered_file_that_returns_unchanged_is_validated_again(tmp_path, has_grown):
+    for index, name in enumerate("ab"):
+        write_rows(tmp_path, f"{name}.csv", 1000 * index + np.arange(1000))
+    with open_worker(tmp_path, "number") as worker:
+        if has_grown:
+            write_rows(tmp_path, "c.csv", range(2000, 3000))
+        initial = apply_change(worker, 0)
+    (tmp_path / "shard/a.csv").rename(tmp_path / "a.csv")
+    with open_worker(tmp_path, "number") as worker:
+        assert bool(apply_change(worker, 10)) != has_grown
+        (tmp_path / "a.csv").rename(tmp_path / "shard/a.csv")
+        write_rows(tmp_path, "d.csv", range(3000, 4000))
+        assert apply_change(worker, 20) > initial
 
 
 def test_rolling_export_with_late_rows_is_no_edit(tmp_path):

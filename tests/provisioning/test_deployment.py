@@ -132,6 +132,17 @@ def test_members_change_while_a_deployed_job_runs(workspace):
         worker.send_signal(signal.SIGINT)
         workspace.finish(worker)
 
+    workspace.set_step_seconds(10 * HOLD_SECONDS)
+    workers = [start_worker(workspace, index) for index in (2, 3, 4)]
+    wait_for_members(workspace, [2, 3, 4])
+    last_round = max(worker.round or 0 for worker in workspace.get_workers("kits")) + 600
+    workspace.run("set", "kits", f"training.rounds={last_round}")
+    workspace.set_step_seconds(0)
+    for worker in workers:
+        workspace.finish(worker)
+    for index in (2, 3, 4):
+        assert workspace.read_metadata(f"state/{index}/model.safetensors")["audit"] == "passed"
+
 
 def test_members_change_the_objective_of_a_local_run(workspace):
     workspace.create_weight_job([20] * 4, rounds=600, data='weighting = "rows"', column_count=5)

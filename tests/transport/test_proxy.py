@@ -29,7 +29,7 @@ class TunnelHandler(StreamRequestHandler):
             return
         port = int(lines[0].split()[1].rpartition(":")[2])
         with suppress(OSError), socket.create_connection((HOST, port)) as destination:
-            self.wfile.write(b"HTTP/1.1 100 Continue\r\n\r\nHTTP/1.1 102 Processing\r\n\r\n")
+            self.wfile.write(self.server.interim_responses)
             self.wfile.write(b"HTTP/1.0 200 Connection established\r\nVia: test\r\n\r\n")
             Thread(target=copy_bytes, args=(destination, self.request), daemon=True).start()
             copy_bytes(self.request, destination)
@@ -43,9 +43,10 @@ def copy_bytes(source, destination):
 
 
 @contextmanager
-def start_proxy(response=None):
+def start_proxy(response=None, interim_responses=b""):
     with ThreadingTCPServer((HOST, 0), TunnelHandler) as server:
         server.daemon_threads, server.requests, server.response = True, [], response
+        server.interim_responses = interim_responses
         server.address = f"{HOST}:{server.server_address[1]}"
         Thread(target=server.serve_forever, args=(0.01,)).start()
         try:
@@ -95,12 +96,15 @@ def test_password_can_have_any_byte(text, password):
     )
 
 
+@pytest.mark.parametrize(
+    "interim_responses", [b"", b"HTTP/1.1 100 Continue\r\n\r\nHTTP/1.1 102 Processing\r\n\r\n"]
+)
 @run_with_mesh
-async def test_proxy_resolves_the_host_and_gets_the_password(mesh, monkeypatch):
+async def test_proxy_resolves_the_host_and_gets_the_password(mesh, monkeypatch, interim_responses):
     dialer, _ = [await mesh.start_worker(i, max_frame_bytes=10**7) for i in range(2)]
     port = mesh.addresses[1][1]
     mesh.addresses[1] = "worker.invalid", port
-    with start_proxy() as proxy:
+    with start_proxy(interim_responses=interim_responses) as proxy:
         monkeypatch.setenv("https_proxy", f"http://user:p%40ss@{proxy.address}/")
         dialer.endpoint.send_request(1, Chunks([payload := bytes(range(256)) * 20_000]))
         assert await dialer.replies.get() == (1, payload)

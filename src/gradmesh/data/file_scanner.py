@@ -171,7 +171,8 @@ class FileScanner:
                 # A file that is replaced by a rename is complete at once.
                 if self._is_valid(version, file, replaced.get(version)):
                     files[version] = file
-                else:
+                # The rows of an invalid file may have moved into an added one, in any format.
+                elif not (added and self._verdicts.get(version)):
                     files[old] = replace(file, byte_count=old.size, is_overwritten=True)
             elif self._rewrite_scan_counts.get(version.name, 0) > _MAX_REWRITE_SCAN_COUNT:
                 files[old] = replace(file, byte_count=old.size, is_overwritten=True)

@@ -125,6 +125,10 @@ def find_named_identifiers(samples: Sequence[RowSample]) -> list[str]:
     return [name for name in names if has_equal_rows or is_row_name(name)]
 
 
+def is_update_time(name: str) -> bool:
+    return bool(_UPDATE_TIME_NAME.search(name))
+
+
 def choose_identity(
     samples: Sequence[RowSample],
     config: DataConfig,
@@ -134,7 +138,7 @@ def choose_identity(
     """`unique_keys` are the columns that are no features because their keys never repeat."""
     timestamps = [feature.name for feature in encoding.timestamp_features]
     time_name = normalize_name(config.time_column or "")
-    timestamps.sort(key=lambda name: (bool(_UPDATE_TIME_NAME.search(name)), name != time_name))
+    timestamps.sort(key=lambda name: (is_update_time(name), name != time_name))
     # Equal rows of one day can be separate events.
     uses_values = bool(timestamps) and all(
         sample.has_time_of_day or not sample.has_equal_rows for sample in samples

@@ -6,7 +6,7 @@ Stored jobs depend on this function. journal/validation-roles.md compares the al
 import itertools
 from collections.abc import Iterator, Sequence
 from dataclasses import replace
-from functools import cache, partial
+from functools import cache, partial, reduce
 
 import numpy as np
 from msgspec import Struct
@@ -22,7 +22,7 @@ from gradmesh.data.files import is_parquet, read_chunks
 from gradmesh.data.labels import parse_labels_and_weights, select_columns
 from gradmesh.data.profiling import ColumnKind
 from gradmesh.data.reader import encode_training_chunk, list_columns
-from gradmesh.data.row_identity import Hashes, RowIdentity, hash_values
+from gradmesh.data.row_identity import Hashes, RowIdentity, hash_values, is_update_time
 from gradmesh.data.sources import ALL_TIMES, Source, TimeRange, count_group_rows, filter_chunk
 from gradmesh.data.time_window import read_source_chunks
 from gradmesh.kernels.hashing import generate_integers, mix_integers
@@ -93,13 +93,20 @@ class RowRoles(Struct, frozen=True):
     def hash_withheld_rows(
         self, source: Source, encoding: FeatureEncoding, config: DataConfig
     ) -> Iterator[Hashes]:
-        """Yield a hash of the time and one of the features, for each withheld row."""
-        time_name = normalize_name(config.time_column or encoding.timestamp_features[0].name)
-        selection = ColumnSelection(dict.fromkeys([*encoding.get_column_names(), time_name]))
+        """Yield a hash of the times and one of the features, for each withheld row with a time.
+
+        Without `config.time_column`, any timestamp may be that of the event, so all count.
+        """
+        names = [feature.name for feature in encoding.timestamp_features]
+        names = [name for name in names if not is_update_time(name)] or names
+        names = [normalize_name(config.time_column)] if config.time_column else names
+        selection = ColumnSelection(dict.fromkeys([*encoding.get_column_names(), *names]))
         for chunk in read_source_chunks(source, selection, config):
             hashes = _hash_features(chunk, encoding)
-            rows = np.column_stack([hash_values(chunk[time_name], "timestamp"), hashes])
-            yield rows[self._select_hashes(hashes)]
+            times = np.array([hash_values(chunk[name], "timestamp") for name in names])
+            time_hashes = reduce(lambda first, second: mix_integers(first) + second, times)
+            has_time = (times != keys.NULL_HASH).any(axis=0)
+            yield np.column_stack([time_hashes, hashes])[self._select_hashes(hashes) & has_time]
 
     def _select_hashes(self, hashes: Hashes) -> NDArray[np.bool_]:
         draws = mix_integers(hashes ^ generate_integers(self.seed, 1))

@@ -111,7 +111,7 @@ class ShardSplit:
     ) -> ValidationRecord:
         if not (self._store and isinstance(source, ShardSampler)):
             return self._collect_rows(source)
-        if previous and not previous.is_trusted:
+        if previous and previous.is_revoked:
             return previous
         fields: dict[str, Any] = {
             "files": list_entries(source, previous),
@@ -147,11 +147,12 @@ class ShardSplit:
             rows, record.numeric_count, mean_weight=1.0 if record.has_weights else None
         )
         self.revision = xxhash.xxh32_intdigest(content) >> 1
-        if self._store and not record.is_trusted and not self._is_reported:
-            self._is_reported = True
+        was_reported, self._is_reported = self._is_reported, not record.is_trusted
+        if self._store and self._is_reported and not was_reported:
             self._store.report_unknown_roles(
                 "rows without an identifier may have changed their roles, because files were "
-                "replaced, the state directory was lost, or another worker has trained on them"
+                "replaced or are missing, the state directory was lost, or another worker has "
+                "trained on them"
             )
 
 

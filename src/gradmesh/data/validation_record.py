@@ -11,7 +11,7 @@ from pathlib import Path
 import msgspec
 import xxhash
 from msgspec import Struct
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
 from gradmesh.data.data_file import DataFile
 from gradmesh.data.edited_rows import RowSamples
@@ -26,6 +26,8 @@ _FILE_NAME = "validation.bin"
 _CHECKSUM_BYTES = 8
 _TAIL_BYTES = 4096
 _BLOCK_BYTES = 8 << 20
+# Beyond this number and that of the present files, missing files count as removed for good.
+_MIN_MISSING_FILE_LIMIT = 256
 
 
 class FileEntry(Struct, frozen=True, array_like=True):
@@ -48,6 +50,7 @@ class ValidationRecord(Struct, frozen=True):
     Attributes:
         has_renumbered_rows: Whether a file was added whose rows have only their numbers.
         has_removed_files: Whether a file is gone, whose rows may be in such an added one.
+        missing_files: As `has_removed_files`, until they return unchanged.
         versions_digest: Identifies the versions that `rows` are from. `files` can be newer.
     """
 
@@ -61,10 +64,15 @@ class ValidationRecord(Struct, frozen=True):
     has_weights: bool = False
     versions_digest: int = 0
     samples: RowSamples = RowSamples()
+    missing_files: tuple[FileEntry, ...] = ()
 
     @property
     def is_trusted(self) -> bool:
-        return not (self.has_renumbered_rows and self.has_removed_files)
+        return not (self.has_renumbered_rows and (self.has_removed_files or self.missing_files))
+
+    @property
+    def is_revoked(self) -> bool:
+        return self.has_renumbered_rows and self.has_removed_files
 
     def revoke_trust(self) -> "ValidationRecord":
         return replace(self, has_renumbered_rows=True, has_removed_files=True)
@@ -155,7 +163,8 @@ def track_changes(
             return _read_content_digest(file, entry.size, sampler) == entry.content_digest
         return has_same_rows or sampler.has_row_identity(file)
 
-    added, removed = set(files).difference(previous.files), set(previous.files).difference(files)
+    earlier = {*previous.files, *previous.missing_files}
+    added, removed = set(files) - earlier, earlier.difference(files)
     by_name, by_tail = {e.name: e for e in added}, {e.tail_digest: e for e in added}
     for entry in list(removed):
         for successor in filter(None, (by_name.get(entry.name), by_tail.get(entry.tail_digest))):
@@ -163,11 +172,14 @@ def track_changes(
                 removed.remove(entry)
                 added.discard(successor)
                 break
+    max_count = max(len(files), _MIN_MISSING_FILE_LIMIT)
+    is_removed = previous.has_removed_files or len(removed) > max_count
     return replace(
         record,
         has_renumbered_rows=previous.has_renumbered_rows
         or not all(sampler.has_row_identity(files[entry]) for entry in added),
-        has_removed_files=previous.has_removed_files or bool(removed),
+        has_removed_files=is_removed,
+        missing_files=() if is_removed else tuple(sorted(removed, key=astuple)),
     )
 
 
