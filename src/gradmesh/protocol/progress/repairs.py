@@ -121,7 +121,7 @@ class RepairPlanner:
         if round_count or not is_ending:
             return Repair(round_count)
         # A short restore can succeed between two absences of a worker that keeps failing.
-        max_rounds = min(self._max_rounds, count_last_part_rounds(self._settings))
+        max_rounds = min(max_rounds, count_last_part_rounds(self._settings))
         restore = self._select_restore(restore_points, self._is_candidate, max_rounds)
         return restore or self._plan_probe(unstable_rounds)
 
