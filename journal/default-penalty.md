@@ -56,9 +56,12 @@ No constant penalty is within 3% of a network that stops at its best round on su
 | Times 0.3 | 0.2108 | 0.2104 | 0.1932 | 0.1982 |
 | Times 0.1 | 0.2117 | 0.2078 | 0.1998 | 0.2053 |
 
-A warm-up was my first guess. It costs ReLU networks 2%, and on 20,000 rows it left the sigmoid networks 8% above the factor 0.1. So the factor 1/8 applies if the autograd graph has a sigmoid that is not a gate.
+A warm-up was my first guess. It costs ReLU networks 2%, and on 20,000 rows it left the sigmoid networks 8% above the factor 0.1. So the factor 1/8 applies if every path of the autograd graph from the inputs has a sigmoid.
+My first rule was any sigmoid that no multiplication reads directly. An independent test found that a reshaped gate passed it, and then had 36% more loss.
 Any other way to a constant model now gets a warning from `train`, `evaluate`, `status` and `export`.
 
 **Tests.** `tests/training/test_defaults.py`, `test_baseline.py`, `tests/pytorch/test_penalized_tensors.py`, and `benchmarks/accuracy/rare_labels.py` on real processes. The three cases now have +1.5%, +4.0% over the initial model, and an AUC of 0.786.
+
+The benchmark's cells up to 0.3% positives ran with the constant precision 2, which the final rule also gives them, to about 1%.
 
 **Cost.** With a rare label, a logistic model had 0.7% more loss where the keys of one column have no effect. `export` of a continuous job asks the workers once more. Manifests have the resolved values, so a resumed job keeps its penalty.

@@ -81,6 +81,8 @@ class Network(nn.Module):
         (nn.Hardsigmoid(), 1 / 8),
         (nn.SiLU(), 1),
         (lambda x: x * x.sigmoid(), 1),
+        (lambda x: x * x[:, 0].sigmoid().unsqueeze(-1), 1),
+        (lambda x: x.relu() + x.sigmoid(), 1),
     ],
 )
 def test_sigmoid_layers_lower_the_default_penalty(activate, factor):

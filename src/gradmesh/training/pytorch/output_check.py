@@ -20,6 +20,7 @@ _RANGE_PRESERVING_OPERATIONS = (
     *("select", "slice", "indexbackward", "index.", "clamp", "nantonum", "mean"),
     *("tocopy", "to.", "clone", "contiguous", "alias"),
 )
+_LOOKUP_OPERATIONS = ("embedding", "index", "gather", "take")
 _PROBABILITY_OPERATIONS = ("sigmoid", "softmax", "logsigmoid", "logsoftmax")
 
 
@@ -43,18 +44,21 @@ def check_evaluation(module: nn.Module, compute_output: Callable[[], Tensor]) ->
             continue
 
 
-def has_sigmoid_activation(output: Tensor) -> bool:
-    """Read the autograd graph of `output`. A sigmoid that multiplies another value is a gate."""
-    nodes, gates = [output.grad_fn] if output.grad_fn else [], set()
+def has_sigmoid_activation(output: Tensor, numeric: Tensor) -> bool:
+    """Whether each path from `numeric` or a table to `output` has a sigmoid, unlike with a gate."""
+    nodes, has_sigmoid = [output.grad_fn] if output.grad_fn else [], False
     visited = set(nodes)
     while nodes:
         node = nodes.pop()
-        inputs = {item for item, _ in node.next_functions if item}
-        if _has_prefix(node.name(), ("mulbackward",)):
-            gates |= inputs
-        nodes += inputs - visited
+        if node is numeric.grad_fn or _has_prefix(node.name(), _LOOKUP_OPERATIONS):
+            return False
+        if _has_prefix(node.name(), ("sigmoid", "hardsigmoid")):
+            has_sigmoid = True
+            continue
+        inputs = {item for item, _ in node.next_functions if item} - visited
+        nodes += inputs
         visited |= inputs
-    return any(_has_prefix(node.name(), ("sigmoid", "hardsigmoid")) for node in visited - gates)
+    return has_sigmoid
 
 
 def suspend_compiler() -> AbstractContextManager[Any]:

@@ -151,12 +151,12 @@ class TorchTrainer:
 
     @torch.enable_grad()
     def has_sigmoid_layer(self, batch: Batch) -> bool:
-        """In evaluation mode, no dropout multiplies an activation."""
         flat_module = self._create_flat_module()
-        flat_module.module.eval()
-        # An evaluation need not support autograd.
+        numeric = torch.tensor(batch.numeric, device=flat_module.device, requires_grad=True).clone()
+        categorical = torch.tensor(batch.categorical, dtype=torch.int64, device=flat_module.device)
+        # A module need not support autograd for its inputs.
         with suspend_compiler(), suppress(RuntimeError):
-            return has_sigmoid_activation(_compute_logits(flat_module, batch))
+            return has_sigmoid_activation(flat_module.module.eval()(numeric, categorical), numeric)
         return False
 
     def compute_gradient(self, parameters: FloatVector, batch: Batch) -> tuple[float, FloatVector]:
