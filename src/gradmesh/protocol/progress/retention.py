@@ -66,7 +66,7 @@ def discard_branch(snapshots: dict[int, Snapshot], restored: Snapshot) -> None:
 
 
 def find_base_index(snapshots: Iterable[Snapshot]) -> int:
-    """Return the index of the second newest certified checkpoint, at which the log begins."""
+    """Return the index of the second newest certified checkpoint. No log begins after it."""
     return [0, 0, *sorted(item.index for item in snapshots if item.certified)][-2]
 
 

@@ -42,7 +42,7 @@ class RoundPlan:
         required_mask: Those for which it stays open for the start timeout, connected or not.
         weight_factors: The `Total.weight_factor` of each worker that repays a debt.
         checkpoints: Those to retain, by ascending index. A new one has the index of this entry or
-            of its parent. The log before the second newest certified one is discarded.
+            of its parent. The log before the second newest certified one may be discarded.
         is_final: Whether the last checkpoint is the result, and certified. Only an amendment that
             adds rounds makes it False again.
         restored_indexes: The checkpoint that each restore in the retained log has loaded.
