@@ -22,7 +22,7 @@ On real processes, the first scenario now ends after about 30 s and 43 MB (one r
 
 **Wrong guesses.** I first measured the gain in intervals of 32 entries. Batches of 16, and a parent's head that is reported late behind them, made a worker
 at 1.9 times the job's speed fail that test, in two simulated variants. A limit on the backlog that falls with each new entry, with two batches of slack, has no such noise.
-A new parent's head is also outdated for seconds, which made the worker believe that it had caught up.
+A new parent's head is also outdated for seconds, which made the worker believe that it had caught up. For the same reason, the measurement starts only after the first entries that follow the base.
 
 **Cost.** The log is longer by up to twice a checkpoint's size, and a worker keeps one more checkpoint, as its next base. A download from another site starts a link timeout later. A worker that has just returned
 lacks early stopping's best version for longer, and does not compare with it meanwhile.

@@ -70,6 +70,8 @@ def test_a_catch_up_takes_one_checkpoint_and_does_not_slow_the_others(
     assert size / downlink.rate > 64 * round_seconds
     started_at, first_round, downlink.byte_count = simulator.queue.now, source.state.plan.round, 0
 
+    elections = set(list_events(simulator, "election"))
+
     start_workers(simulator, [index])
 
     run_until(simulator, lambda: is_contributing(simulator, index))
@@ -78,7 +80,7 @@ def test_a_catch_up_takes_one_checkpoint_and_does_not_slow_the_others(
     assert seconds < 1.2 * (size + entry_bytes) / downlink.rate
     # A small job first waits for a liveness timeout.
     assert round_count > 0.9 * (seconds - 2 * (worker_count < 20)) / round_seconds
-    assert not list_events(simulator, "election")[worker_count:]
+    assert set(list_events(simulator, "election")) == elections
 
 
 def test_a_returned_worker_fetches_the_older_checkpoints_in_the_background(monkeypatch):

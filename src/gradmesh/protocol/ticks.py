@@ -76,6 +76,7 @@ class Ticker:
             now,
             network.liveness_timeout_seconds,
             is_fetching_base=follower.is_fetching_base,
+            has_entries=parts.log.head != parts.log.base,
         )
 
     def _check_progress(self, now: float) -> None:

@@ -47,12 +47,15 @@ class CatchUpMonitor:
         timeout_seconds: float,
         *,
         is_fetching_base: bool,
+        has_entries: bool,
     ) -> None:
         """`own_index` is that of the newest entry that the learner has applied."""
         if is_first := self._started_at == math.inf:
             self._started_at, self._first_index = now, self.job_index
         self._has_base |= self._was_fetching and not is_fetching_base
-        if is_first or (is_fetching_base and not self._has_base):
+        # The parent's head waits behind the stripes, so it is outdated until entries arrive.
+        awaits_entries = self._has_base and not (is_fetching_base or has_entries)
+        if is_first or awaits_entries or (is_fetching_base and not self._has_base):
             self._measured_from = now + timeout_seconds
         backlog, new_count = self.job_index - own_index, self.job_index - self._previous_index
         self._previous_index, self._was_fetching = self.job_index, is_fetching_base
