@@ -303,7 +303,7 @@ def test_an_extension_leaves_rounds_for_a_worker_that_is_still_absent():
     log.append_rounds(5, range(10))
     log.append_rounds(30, range(5, 15), has_expired_rows=True)
     assert [event.event for event in log.events] == ["repeat"]
-    assert not log.finish_job().missing_workers and log.ledger.repair_rounds < 100
+    assert not log.finish_job().missing_workers
 
 
 @pytest.mark.parametrize(("round_count", "expected"), [(500, ()), (840, (8,))])

@@ -36,7 +36,7 @@ def test_an_unnamed_worker_has_its_weight_at_every_short_memory(
     log.append_rounds(end - start, [5], has_expired_rows=cause == "expired_rows")
     log.append_round(has_expired_rows=cause == "expired_rows")
     missing_workers = log.finish_job().missing_workers
-    memories, weights = np.geomspace(1, 30, 20), np.ones(20)
+    memories, weights = np.geomspace(2, 30, 20), np.ones(20)
     for step in log.list_steps():
         is_present = unpack_mask(step.contributors, 12)[5]
         weights += (is_present * step.weight_factors.get(5, 1) - weights) * step.rate / memories
@@ -213,3 +213,11 @@ def test_a_skip_of_rounds_follows_the_step_whose_totals_have_the_former_rate():
             is_skip = log.plan.position > plan.position + 1
             assert not is_skip or log.plan.min_model_number == log.plan.model_number
     assert log.ledger.skipped_rounds > 500
+
+
+def test_a_short_large_job_restores_an_absence_whose_repayment_could_not_settle():
+    log = JobLog(23, 70)
+    log.append_rounds(4)
+    log.append_rounds(6, [8])
+    assert not log.finish_job().missing_workers
+    assert [step.weight for step in log.list_steps()] == [23] * 70

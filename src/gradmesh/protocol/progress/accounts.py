@@ -32,6 +32,8 @@ OUTAGE_FRACTION = 0.1
 CHURN_DEFICIT_FACTOR = 0.25
 # The time constant of `deficit` is this part of the job at the peak learning rate.
 _MEMORY_FRACTION = 0.01
+# A model that forgets faster follows the latest steps, as `recent_deficit` does.
+_SHORTEST_MEMORY = 2
 # With momentum, Adam oscillates for this many steps at that rate, if the job is long enough.
 _MIN_MEMORY, _MAX_MEMORY_FRACTION = 5, 0.025
 # A model can forget much faster than that. Each of `fast_deviations` has this part of its memory.
@@ -131,13 +133,15 @@ class ModelProgress(Struct, frozen=True, array_like=True):
 def compute_memory(settings: ProtocolSettings) -> float:
     """Return the time constant of `deficit`, as a sum of the schedule's factors."""
     rounds = settings.horizon_rounds
-    return max(2, min(_MIN_MEMORY, _MAX_MEMORY_FRACTION * rounds), _MEMORY_FRACTION * rounds)
+    return max(
+        _SHORTEST_MEMORY, min(_MIN_MEMORY, _MAX_MEMORY_FRACTION * rounds), _MEMORY_FRACTION * rounds
+    )
 
 
 def compute_fast_speeds(model: ModelProgress, settings: ProtocolSettings) -> NDArray[np.float64]:
     """Return the discount of each of `fast_deviations` for a schedule's factor of 1."""
     speed = model.former_speed / compute_memory(settings)
-    speeds: NDArray[np.float64] = (speed / _FAST_MEMORY_FRACTIONS).clip(max=1)
+    speeds: NDArray[np.float64] = (speed / _FAST_MEMORY_FRACTIONS).clip(max=1 / _SHORTEST_MEMORY)
     return speeds
 
 

@@ -14,7 +14,6 @@ from gradmesh.protocol.progress.accounts import (
 )
 from gradmesh.protocol.progress.churn import count_unstable_rounds
 from gradmesh.protocol.progress.ledger import Ledger
-from gradmesh.protocol.progress.participation import is_small_job
 from gradmesh.protocol.progress.schedule import compute_factor, sum_remaining_factors
 from gradmesh.protocol.progress.tables import Flags, Table
 from gradmesh.protocol.wire.settings import ProtocolSettings
@@ -49,7 +48,7 @@ class RepaymentPlanner:
         self.unit_share = ledger.model.peak_rate / self._weight
         ratio = _MAX_SURPLUS / WEIGHT_TOLERANCE
         # With momentum, a model oscillates after a surplus, and settles half as fast.
-        recent_ratio = ratio * ratio if ledger.is_strict and is_small_job(workers) else ratio
+        recent_ratio = ratio * ratio
         self._end_position = self._last_position = find_decay_position(
             ratio, recent_ratio, settings
         )
