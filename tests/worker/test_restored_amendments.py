@@ -315,6 +315,7 @@ def test_an_address_change_beside_a_stale_worker_loses_no_round(workspace):
     wait_for_status(workspace, lambda status: (status.workers[1].round or 0) > stale_round + 50)
     stop_workers(workspace, workers)
     expected = read_progress(Path("state/1"))
+    total_count = read_durable_state(Path("state/1")).committed.ledger.workers["total_count"][2]
     workspace.run("members", "remove", "kits", 2, exit_code=1)
     arguments = ("--address", workspace.reserve_addresses(1)[0], "--data", "shards/2.csv")
     workspace.run("members", "add", "kits", *arguments, exit_code=1)
@@ -327,7 +328,10 @@ def test_an_address_change_beside_a_stale_worker_loses_no_round(workspace):
 
     wait_for_status(workspace, lambda status: all(w.state == "training" for w in status.workers))
     for index in (0, 1, 3):
-        assert read_durable_state(Path(f"state/{index}")).head.plan.position >= expected.round
+        # The repair of worker 0's absence can lower the position, but no count of the log.
+        head = read_durable_state(Path(f"state/{index}")).head
+        assert head.ledger.workers["total_count"][2] >= total_count > stale_round + 10
+        assert head.plan.round >= expected.round
     assert gradmesh.export_model("state/1", "export.safetensors").round >= expected.round
     workspace.set_step_seconds(0)
     for worker in workers:
