@@ -228,7 +228,8 @@ def _check_named_workers(
     is_short = trial.case.scenario.settings.rounds <= _MAX_SHORT_JOB_ROUNDS
     if is_short and (result.trained.removed_workers or result.steps[-1].absent):
         shares = _compute_shares(result)
-        unexplained -= {index for index in shares if shares[index] < 1 - _WEIGHT_TOLERANCE}
+        debtors = {index for index in shares if shares[index] < 1 - _WEIGHT_TOLERANCE}
+        unexplained -= debtors - result.steps[-1].absent
     if is_at_bound:
         unexplained.difference_update(*(step.absent for step in result.model_steps))
     elif _has_churn(result) and any(step.absent for step in result.steps[-_STABLE_STEP_COUNT:]):
