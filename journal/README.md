@@ -26,12 +26,14 @@ Begin with [that decision](replicated-log.md).
 - [The start timeout gave a vote to an empty or restored disk](vote-after-disk-loss.md)
 - [Resuming three log formats on the replicated log](start-checkpoints.md)
 - [Changing a deployed job without provisioning it again](renewal.md)
+- [A restart replayed the log with the installed rules](ledger-versions.md)
 
 ### Absences and late workers
 
 - [Absences: debts, restores and extensions](absence-rules.md)
 - [Returned workers were named when the repairs reached their bound](absence-wait.md)
 - [One deadline for a round](round-deadline.md)
+- [One rule for forgetting, and one function for repairs and names](one-rule-for-forgetting.md)
 
 ### The defence
 
@@ -46,6 +48,7 @@ Begin with [that decision](replicated-log.md).
 - [The clip's floor on data that the model fits well](clip-floor-on-well-fitted-data.md)
 - [A worker far beyond its limit still counts for three](workers-far-beyond-the-limit.md)
 - [Attackers and failures that cost time](attackers-that-cost-time.md)
+- [The clip's allowances had no ceiling](ceilings-of-the-clip.md)
 
 ### Speed and scale
 
@@ -74,6 +77,8 @@ Begin with [that decision](replicated-log.md).
 - [A warm start inherits the encoding](warm-start.md)
 - [The first rounds and the end of a short job](first-rounds.md)
 - [Waiting workers read more rows for the sparse tables](lookahead.md)
+- [The default penalty underfitted, overfitted, and gave constant models](default-penalty.md)
+- [Weights were used with other code than they were trained with](factory-probe.md)
 
 ### PyTorch
 
@@ -107,6 +112,8 @@ Begin with [that decision](replicated-log.md).
 - [Settings change by amendment](changed-settings.md)
 - [Quality while a job runs](live-quality.md)
 - [What can be deleted outside the core](source-size.md)
+- [`status`, `audit` and an export had three verdicts](one-verdict.md)
+- [`members add` judged a shard by what had been signed at provisioning](present-shards.md)
 
 ## Checks and measurements
 
@@ -207,6 +214,15 @@ Begin with [that decision](replicated-log.md).
 - [A returned worker was undertrained, and reported at full weight](undertrained-returned-worker.md)
 - [A few absences left a recovered worker out of the model](unused-repair-rounds.md)
 - [A worker was named for missing a round without a gradient step](weights-after-the-initial-model.md)
+- [Three accounts were measured against the job's whole life](accounts-covered-the-wrong-steps.md)
+- [A continuous job's export lacked a third of a restarted worker](export-lacked-a-restarted-worker.md)
+- [A built-in model forgot a late absence, and the job reported success](late-absence-was-forgotten.md)
+- [A repair discarded the training before a `set`](repair-crossed-a-change-of-settings.md)
+- [A repair discarded the training on a replaced file](repair-discarded-replaced-rows.md)
+- [A repayment left the model oscillating or overfitted](repayment-disturbed-the-model.md)
+- [Workers that had returned in time ended named](returned-workers-were-named.md)
+- [Two changes of the schedule were applied at the wrong step](skip-preceded-its-step.md)
+- [A step is not exactly the sum of the latest gradients](sums-are-not-exact.md)
 
 ### Bugs: commands and reports
 
@@ -236,6 +252,15 @@ Begin with [that decision](replicated-log.md).
 - [Commands ended with a traceback on a full disk](tracebacks-on-a-full-disk.md)
 - [`status` silently dropped its guard against falling rounds](unrecorded-status-rounds.md)
 - [The manual omitted two limits](unstated-limits-of-clocks-and-rates.md)
+- [A checkpoint was deleted between two stripes](checkpoint-deleted-during-a-download.md)
+- [Commands ignored a distant quorum](distant-workers-were-ignored.md)
+- [`status` showed healthy workers as unreachable, and dead ones as training](false-unreachable-workers.md)
+- [The estimate of a merged ranking metric was a third of the true value](merged-estimate.md)
+- [A second `finish` halved the job](repeated-finish.md)
+- [Readers that ignored `set`](settings-from-the-manifest.md)
+- [Small faults of the operator's tools](small-faults-of-the-tools.md)
+- [Commands confirmed changes that had no effect](unconfirmed-changes.md)
+- [`members update` left a running worker on its old rows](update-kept-the-old-rows.md)
 
 ### Bugs: data
 
@@ -270,6 +295,20 @@ Begin with [that decision](replicated-log.md).
 - [New files waited after a log was copied out and truncated](truncated-log-delayed-files.md)
 - [CSV errors named the wrong cause](unclear-csv-errors.md)
 - [Timestamps, durations and amounts in some formats were taken for keys](unrecognized-timestamp-formats.md)
+- [Each change of files added to the history and to the memory](changes-accumulated.md)
+- [A CSV data row became the header](csv-data-row-became-header.md)
+- [Faults of data identity that stay open](inferred-identity-limits.md)
+- [One file blocked all later ones, or a start](one-file-blocked-the-shard.md)
+- [Four faults in the fixes of the data](regressions-of-the-data-fixes.md)
+- [A restart applied a part of a rejected table version](restart-applied-rejected-version.md)
+- [S3 requests ignored the proxy](s3-ignored-the-proxy.md)
+- [S3 listings differed from local ones](s3-listing-differed.md)
+- [Scans ended or failed for ever, while `status` was healthy](scans-ended-unreported.md)
+- [Three small faults of the data](small-faults-of-the-data.md)
+- [After a lower batch size, a small shard trained on its first rows](smaller-batch-first-rows.md)
+- [A row of the next hours moved the window](stray-time-moved-the-window.md)
+- [Versions in different files had one key](versions-in-different-files.md)
+- [A wrong volume at a shard's previous path started with a warning](wrong-volume-was-accepted.md)
 
 ### Bugs: membership and recovery
 
@@ -317,6 +356,20 @@ Begin with [that decision](replicated-log.md).
 - [Two zeroed headers and a backup could lose a log silently](silent-log-damage.md)
 - [A worker with a corrupt log pushed a round before its first sync](unsynced-round-after-corruption.md)
 - [One unwritable copy of a worker's kit blocked every amendment](unwritable-kit-copy.md)
+- [A backup of a finished job published its old last round](backup-of-a-finished-job.md)
+- [Checkpoints queued without a bound on a slow disk](checkpoints-queued-on-a-slow-disk.md)
+- [The Compose example lost the commit counter](compose-lost-the-commit-counter.md)
+- [A diverged log ignored a checkpoint of an earlier term](diverged-log-ignored-a-checkpoint.md)
+- [Extending a finished job hung](extensions-that-hung.md)
+- [One damaged copy of a checkpoint stopped the job](one-damaged-checkpoint.md)
+- [One diverged worker ended the healthy ones](one-diverged-worker-ended-the-job.md)
+- [Replacing the members lost retained checkpoints](replaced-members-lost-checkpoints.md)
+- [Each restart added a segment](restarts-lengthened-the-log.md)
+- [A restore without an intact copy stopped a healthy job](restore-without-an-intact-copy.md)
+- [A checkpoint that all workers had skipped ended compaction](skipped-checkpoint-ended-compaction.md)
+- [Three starts that lost published rounds](starts-that-looked-new-or-intact.md)
+- [Waived workers that return out of reach cannot be stopped](waived-workers-that-return.md)
+- [Two writes that did not recover from a full disk](writes-after-a-full-disk.md)
 
 ### Bugs: optimizers
 
@@ -327,6 +380,8 @@ Begin with [that decision](replicated-log.md).
 - [Job keys without effect were accepted](ineffective-keys.md)
 - [A short job inverted rare flags](rare-flags-in-short-jobs.md)
 - [The gradient floor stalled parameters with small gradients](stalled-small-gradients.md)
+- [The moving average broke `spectral_norm` and masks](average-of-buffers.md)
+- [`l2` skipped a module's one-dimensional weights](vector-weights-lacked-l2.md)
 
 ### Bugs: PyTorch and ONNX
 
@@ -384,6 +439,17 @@ Begin with [that decision](replicated-log.md).
 - [`train` succeeded with an untrained or foreign PyTorch model](untrained-factory-models.md)
 - [Frozen parameters moved with the defence](unused-parameters-with-the-defence.md)
 - [`set_to_none=False` had no effect on unused parameters](zeroed-gradients.md)
+- [A buffer that all workers wrote equally got another value](equal-buffer-writes.md)
+- [A module with one table for each column crashed `check`](example-rows-outside-their-columns.md)
+- [`export` failed for a module that writes in `forward`](export-of-a-module-with-writes.md)
+- [A gradient hook crashed once its table was large](hooks-of-large-tables.md)
+- [A model lacked its trained integer buffers](integer-buffers-were-not-saved.md)
+- [A write behind a flag was lost when its round repeated](lost-one-time-writes.md)
+- [Leads of two independent tests of PyTorch modules](pytorch-leads.md)
+- [Rate cuts of discarded rounds were applied again](rate-cuts-of-discarded-rounds.md)
+- [`step(closure)` ended in a TypeError](step-with-a-closure.md)
+- [A warm start that had failed its test was accepted](untested-warm-start-fallback.md)
+- [A warm start never learned a new column behind a normalization](warm-start-through-a-normalization.md)
 
 ### Bugs: slow workers, links and stalls
 
@@ -410,6 +476,9 @@ Begin with [that decision](replicated-log.md).
 - [`status` did not name the worker that slowed a job](unnamed-slow-workers.md)
 - [The limit on a wait excluded a healthy worker behind a narrow link](wait-limit-ignored-transfers.md)
 - [Waits for other workers ended healthy terms](waits-charged-to-the-leader.md)
+- [A returned worker never caught up on a link that carried its rounds](catch-up-on-a-narrow-link.md)
+- [A round trip of 0.6 s costs a worker most of its steps](distant-worker-misses-steps.md)
+- [The first rounds on narrow links took three times as long](slow-first-rounds.md)
 
 ### Bugs: the defence
 
@@ -431,6 +500,11 @@ Begin with [that decision](replicated-log.md).
 - [With the defence, a slow worker's gradients are delayed](slow-worker-in-an-oscillating-job.md)
 - [`check` counted attackers that the objective cannot tolerate](tolerated-attackers-by-weight.md)
 - [Unbounded influence beside the sums of sites](unbounded-influence-beside-sums.md)
+- [Other users could read the hash key](hash-key-was-readable.md)
+- [Honest workers with private keys were clipped in a job of 900](private-keys-of-many-workers.md)
+- [Python 3.11 and 3.12 computed different clip factors](python-version-changed-clip-factors.md)
+- [An aggregator with invalid sums stalled the job](rejected-sums-stalled-the-job.md)
+- [The statistics ignored row weights](unweighted-statistics.md)
 
 ### Bugs: upgrades
 
@@ -451,6 +525,9 @@ Begin with [that decision](replicated-log.md).
 - [An upgrade replaced the validation rows of a large directory](upgrade-replaced-validation-rows.md)
 - [The version named another release](version-named-another-release.md)
 - [A finished import showed weights that nobody had measured](weights-after-upgrade.md)
+- [A backup from before the upgrade of a gossip job counted as intact](backup-before-a-gossip-upgrade.md)
+- [New fields changed the bytes of signed calibrations](new-fields-changed-signed-calibrations.md)
+- [An upgraded job's own scheduler got 500 times its rate](upgraded-scheduler-rate.md)
 
 ### Bugs: validation and early stopping
 
@@ -479,3 +556,9 @@ Begin with [that decision](replicated-log.md).
 - [An attacker on a fraud hotspot exceeded the bound](hotspot-allowance.md)
 - [Honest shards that the model overfits were clipped](overfitted-shards-were-clipped.md)
 - [What each part of the clip gains](clip-ablation.md)
+- [A shard that was added again validated on trained rows](added-worker-validated-on-trained-rows.md)
+- [A corrected label put trained rows into validation](corrected-label-renumbered-rows.md)
+- [Early stopping ignored the shards that had the frauds](early-stopping-ignored-hotspots.md)
+- [Early stopping's mean ignored a module's writes](early-stopping-mean-lacked-writes.md)
+- [Edited rows were validated on after training](edited-rows-were-validated.md)
+- [A validation did not wait for a distant site](validation-omitted-a-distant-site.md)

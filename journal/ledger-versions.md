@@ -28,7 +28,7 @@ I reasoned about these, and built only the last.
 | Branches on the version inside the present rules | Each later fix would have to keep both meanings |
 | **Keep the rules of version 4 apart, and convert once** | All workers have equal states at the last old entry, whichever checkpoint they began from |
 
-It costs about 1,400 lines that resemble the present ledger. They must not change, so they share no rule with it.
+It costs about 1,400 lines that resemble the present ledger. They must not change, so they share only the schedule and the settings with it, which the recorded logs pin.
 The logs of 0.5.0 and earlier are converted to version 4 first. So their start checkpoints have the bytes that 0.6.0 gave them, and workers that 0.6.0 has converted agree with those that it has not.
 
 Unless a job was strict, version 4 recorded few of its absences in the deficits, and they cannot be reconstructed. Such a job has `has_unverified_weights` after an absence.
