@@ -117,6 +117,7 @@ Begin with [that decision](replicated-log.md).
 
 ## Checks and measurements
 
+- [Independent tests of 0.7.0, and the checks that changed](tests-of-0.7.0.md)
 - [The promises, checked from outside](promise-check.md)
 - [Checking the tree engine's promises on real processes](tree-fault-check.md)
 - [Verifying the tree engine](tree-verification.md)
