@@ -386,6 +386,7 @@ Begin with [that decision](replicated-log.md).
 
 ### Bugs: PyTorch and ONNX
 
+- [Loading a second model changes the first](modules-shared-stored-weights.md)
 - [A restarted loop missed an edit under `lr == value`](compared-rates.md)
 - [The rate followed each leader's own schedule](differing-schedulers.md)
 - [GradScaler unscaled the gradients twice](double-unscaling.md)

@@ -33,6 +33,7 @@ So a `restore` can still lose the milestones of gradual pruning, if their flags 
 
 A further independent test found that this also barred restores for a plain periodic write, as under `round % 10 == 5`. So while a worker is absent, the round of such a write now runs a second time.
 A write that recurs has no flag, and bars nothing. Without an absence there is no second run, because it would shift the loop's own counters.
+At first it ran for every write, so a loop that counted its iterations made up to 23% more writes, as the next test showed. It now runs once for each tensor, and not in a continuous job. That still moves such a loop's later writes by up to two rounds.
 
 ## Limits and cost
 

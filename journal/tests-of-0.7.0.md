@@ -2,8 +2,8 @@
 
 ## What the tests found
 
-Three tests of 0.6.0 covered the core, the clients and the operator's tools, and found 16 new bugs. Five further ones each read a group of fixes and tried to break it on real processes.
-They found 26 more, of which about two thirds were regressions that the fixes' own tests had passed. Each has an entry, or a section in the entry of the fix.
+Three tests of 0.6.0 covered the core, the clients and the operator's tools, and found 16 new bugs. Six further ones each read a group of fixes and tried to break it on real processes.
+They found 29 more, of which about two thirds were regressions that the fixes' own tests had passed. Each has an entry, or a section in the entry of the fix.
 
 The regressions had two patterns:
 
@@ -14,9 +14,10 @@ The regressions had two patterns:
 
 | Reproduction | Why | Replacement |
 |---|---|---|
-| One diverged worker ends the others | Its faulty worker has a factory that computes other scores, and is now refused at its start | The same script with a file in a wrong unit, which passes |
+| One diverged worker ends the others | Its faulty worker has a factory that computes other scores, and is now refused at its start | The same script with a file in a wrong unit, and one whose gradient alone is non-finite. Both pass |
 | Checkpoints queue on a slow disk | At its default size, the checkpoints of a busy machine need less than the disk's rate, so its set-up fails | The same script with a slower disk, which passes |
 | An S3 key with two slashes | It accepts a rejection of the key, but requires `status` to exit with 0 beside it | The same script without that requirement, which passes |
+| An added worker validates on trained rows | It reports 4 of 3,185 rows. It logs every row that the factory scores, and the [probe](factory-probe.md) now scores synthetic rows whose first input it takes for the numbers 0 to 3 | None yet. The four rows are exactly those numbers |
 | A deployment of 0.3.0 starts with a quorum | That start has the same files as one with two restored backups, which lost rounds | [It waits, or needs a waiver](backup-before-a-gossip-upgrade.md) |
 | Waived workers return out of reach | It requires rounds that only unreachable workers have | [None is possible](waived-workers-that-return.md) |
 

@@ -1,6 +1,7 @@
 """A write of one round gives PyTorch's result with late totals, restarts and repeated rounds."""
 
 import copy
+import itertools
 from dataclasses import replace
 
 import pytest
@@ -179,6 +180,23 @@ def test_during_an_absence_periodic_writes_prevent_a_restore_only_behind_flags(t
 
     assert prevents_restore == has_flags
     assert getattr(program.module, target)[:2].tolist() == [1 / 8, 1]
+
+
+@pytest.mark.parametrize("target", ["mask", "weight"])
+def test_an_absence_adds_no_writes_to_a_loop_that_counts_its_iterations(target):
+    def run_body(_):
+        if next(counter) % 10 == 2:
+            getattr(program.module, target).data[0] += 1
+        program.module.weight.grad = torch.zeros(3)
+
+    program, counter = Program(target), itertools.count()
+    program.loop.run_body = run_body
+    for position in range(100):
+        gradient = program.loop.compute_gradient(GradientTask(position, 1, position))
+        step = create_step([gradient], position, position)
+        program.loop.apply_step(replace(step, absent_shards=(1,)))
+
+    assert getattr(program.module, target)[0] == 11
 
 
 def test_a_write_to_a_parameter_that_has_changed_since_is_refused_until_a_restart():

@@ -92,3 +92,22 @@ def test_sigmoid_layers_lower_the_default_penalty(activate, factor):
         return resolve_l2(config, training, (), trainer, ENCODING, [1000])[0].l2
 
     assert resolve_penalty(activate) == factor * resolve_penalty(torch.relu) > 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the offsets have no sigmoid")
+def test_sigmoid_layers_beside_key_offsets_lower_the_default_penalty():
+    class WideNetwork(Network):
+        def __init__(self, function):
+            super().__init__(function)
+            self.offsets = nn.Embedding(ENCODING.bucket_count, 1)
+
+        def forward(self, numeric, categorical):
+            offsets = self.offsets(categorical).sum((1, 2))
+            return super().forward(numeric, categorical).reshape(-1) + offsets
+
+    def resolve_penalty(function):
+        config, training = ModelConfig(factory="a:b"), TrainingConfig(early_stopping=True)
+        trainer = TorchTrainer(config, lambda: WideNetwork(function))
+        return resolve_l2(config, training, (), trainer, ENCODING, [1000])[0].l2
+
+    assert resolve_penalty(torch.sigmoid) < resolve_penalty(torch.relu)

@@ -341,3 +341,19 @@ def test_a_large_buffer_does_not_change_the_rate():
         return trainer.layout.split_vector(parameters)["numeric.weight"]
 
     assert np.array_equal(train_module(1), train_module(64))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the parameters share their memory")
+def test_two_modules_of_a_factory_that_wraps_a_stored_tensor_are_independent():
+    stored = torch.ones(1, ENCODING.numeric_count)
+
+    def create_module():
+        module = Logistic()
+        module.numeric.weight = nn.Parameter(stored)
+        return module
+
+    trainer = TorchTrainer(ModelConfig(l2=0.0), create_module)
+    size = trainer.layout.parameter_count
+    first, _ = (trainer.create_module(np.full(size, value, np.float32)) for value in (2, 3))
+
+    assert (first.numeric.weight == 2).all()

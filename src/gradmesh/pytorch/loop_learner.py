@@ -120,7 +120,7 @@ class LoopLearner:
         self._seen_settings = self._caught_up_settings = replica.program.current
         # A loop that records an edit in its own variable does not make it again.
         self._future_edits: dict[int, Settings] = {}
-        self._writes, self._has_absence = WriteHistory(replica), False
+        self._writes, self._may_restore = WriteHistory(replica), False
 
     def compute_gradient(self, task: GradientTask) -> LoopCall[Gradient]:
         # The core ignores an error of a task with zero labels, and expects the next to repeat it.
@@ -171,7 +171,8 @@ class LoopLearner:
         if has_report and is_checked and not self._has_loop_state:
             self._compare_edits(settings, self._schedule.edits.get(step.position, {}))
         self._future_edits.pop(step.position, None)
-        self._step_index, self._has_absence = None, bool(step.absent_shards)
+        self._step_index = None
+        self._may_restore = bool(step.absent_shards) and not self._config.is_continuous
 
     def load_state(self, state: LearnerState) -> LoopCall[None]:
         if is_converted_state(state) and not self._has_initial_values:
@@ -263,7 +264,7 @@ class LoopLearner:
         if outcome.edits and not (self._has_loop_state or self._is_first_round):
             yield from self._check_new_edit(body, settings, outcome)
         # A further body shifts the loop's counters, so it runs only if a repair may follow.
-        may_probe = self._has_absence and outcome.result.loops_until_finished and not outcome.edits
+        may_probe = self._may_restore and outcome.result.loops_until_finished and not outcome.edits
         if may_probe and outcome.result.reads_round and self._writes.needs_second_body(position):
             outcome = yield from self._run_body(body, settings)
             self._writes.record_second_body(position)

@@ -39,6 +39,7 @@ class WriteHistory:
         self._replica = replica
         self._writes: dict[int, _Write] = {}
         self._continuous_names: set[str] = set()
+        self._probed_names: set[str] = set()
         self._repeatable_names: set[str] = set()
         # The first two rounds that have written each tensor.
         self._positions: dict[str, list[int]] = {}
@@ -60,12 +61,15 @@ class WriteHistory:
         write = self._writes.get(position)
         if not write or write.is_repeatable or position in self._replica.write_kinds:
             return False
+        if write.names <= self._probed_names:
+            return False
         # After a write to a parameter, a buffer's omitted value would look like another model's.
         buffer_names = self._replica.flat_module.get_buffers().keys()
         return write.names <= buffer_names or write.names.isdisjoint(buffer_names)
 
     def record_second_body(self, position: int) -> None:
         write = self._writes[position]
+        self._probed_names |= write.names
         if write.names <= self._replica.written_samples.keys():
             write.is_repeatable = True
             self._repeatable_names |= write.names
