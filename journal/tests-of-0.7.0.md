@@ -32,6 +32,8 @@ The regressions had two patterns:
 | The audit of an unfinished job with an absence | `incomplete`, with exact sums, instead of `passed` | [One verdict](one-verdict.md) |
 | An address change beside a stale worker | It compares the log's round and count of totals, instead of the position | A repair now lowers the position there |
 
+The test of the push-pull equations requires a step that lacks a worker. Its kill of 0.2 s no longer gave one, so it has a second, longer kill, with the same assertions.
+
 `guarantees.md` now refers to the known issues for its exceptions. That removes a contradiction, and fixes none of them.
 
 ## Not run

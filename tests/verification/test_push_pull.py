@@ -145,7 +145,7 @@ class RecordingObserver(Observer):
 
 
 def record_run(is_large=False):
-    """Three sites in a chain of one-way links, with message faults, a straggler and a kill."""
+    """Three sites in a chain of one-way links, with message faults, a straggler and two kills."""
     recording, settings = Recording(), create_settings(ROUNDS, share_bits=64, reroute_rounds=7)
     if is_large:
         settings = replace(
@@ -172,6 +172,13 @@ def record_run(is_large=False):
     kill = Kill(workers=(simulator.workers[0].get_status().term.leader,))
     simulator.inject_fault(kill)
     simulator.queue.schedule(0.2, lambda: simulator.remove_fault(kill))
+    # That leader can return before the next step, so a second kill lasts for several steps.
+    while simulator.progress < 0.5:
+        simulator.step()
+    simulator.inject_fault(second_kill := Kill(workers=(12,)))
+    while simulator.progress < 0.6:
+        simulator.step()
+    simulator.remove_fault(second_kill)
     simulator.run_until_finished()
     return recording, recording.list_steps(get_final_state(simulator).entry)
 
