@@ -9,9 +9,9 @@ import pyarrow as pa
 import pyarrow.csv as arrow_csv
 import pyarrow.parquet as pq
 
+from gradmesh.data.config import RowIdentity
 from gradmesh.data.encoding import FeatureEncoding, NumericFeature, TimestampFeature
 from gradmesh.data.growing_shard import GrowingShard
-from gradmesh.data.row_identity import RowIdentity
 from gradmesh.data.row_roles import RowRoles
 from gradmesh.data.sampler import ShardSampler
 from gradmesh.data.validation import ShardSplit

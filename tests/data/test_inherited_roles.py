@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 import gradmesh
-from gradmesh.data.row_identity import RowIdentity
+from gradmesh.data.config import RowIdentity
 from gradmesh.data.row_roles import RowRoles
 from gradmesh.provisioning.kit import load_kit
 from gradmesh.provisioning.validation_split import (

@@ -8,8 +8,8 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from gradmesh.data.config import RowIdentity
 from gradmesh.data.growing_shard import GrowingShard
-from gradmesh.data.row_identity import RowIdentity
 from gradmesh.data.row_roles import RowRoles
 from gradmesh.data.sampler import ShardSampler
 from gradmesh.data.validation import ShardSplit

@@ -5,7 +5,7 @@ import pyarrow as pa
 import pytest
 from msgspec.structs import replace
 
-from gradmesh.data.row_identity import RowIdentity
+from gradmesh.data.config import RowIdentity
 from gradmesh.data.validation_record import ValidationStore
 from gradmesh.errors import InputError
 from gradmesh.provisioning.preflight import check_job

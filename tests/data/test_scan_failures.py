@@ -14,7 +14,7 @@ import pytest
 from msgspec.structs import replace
 
 from gradmesh.data import csv_files, file_scanner, parquet_row_groups, scan_progress
-from gradmesh.data.row_identity import RowIdentity
+from gradmesh.data.config import RowIdentity
 from gradmesh.data.row_roles import RowRoles
 from gradmesh.data.shards import list_data_files
 from gradmesh.data.statistics import compute_statistics

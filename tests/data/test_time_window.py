@@ -11,11 +11,10 @@ import pytest
 from msgspec.structs import replace
 
 from gradmesh.data import files, segments, time_window
-from gradmesh.data.config import DataConfig
+from gradmesh.data.config import DataConfig, RowIdentity
 from gradmesh.data.encoding import FeatureEncoding, NumericFeature
 from gradmesh.data.growing_shard import GrowingShard
 from gradmesh.data.merged_statistics import merge_statistics
-from gradmesh.data.row_identity import RowIdentity
 from gradmesh.data.row_roles import RowRoles
 from gradmesh.data.sampler import ShardSampler
 from gradmesh.data.statistics import compute_statistics

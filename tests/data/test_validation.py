@@ -7,8 +7,8 @@ import pytest
 
 from gradmesh.data import row_roles
 from gradmesh.data.batch import concatenate_batches, select_rows
+from gradmesh.data.config import RowIdentity
 from gradmesh.data.data_file import DataFile
-from gradmesh.data.row_identity import RowIdentity
 from gradmesh.data.row_roles import RowRoles
 from gradmesh.errors import InputError
 from tests.data.splits import ENCODING, IDENTITIES, list_rows, open_worker, read_rows, write_rows

@@ -11,9 +11,8 @@ from sklearn.linear_model import LogisticRegression
 from sklearn.metrics import log_loss, roc_auc_score
 
 from gradmesh.data.batch import Batch, concatenate_batches, slice_batch
-from gradmesh.data.config import DataConfig
+from gradmesh.data.config import DataConfig, RowIdentity
 from gradmesh.data.encoding import FeatureEncoding, NumericFeature
-from gradmesh.data.row_identity import RowIdentity
 from gradmesh.data.row_roles import RowRoles
 from gradmesh.data.sampler import ShardSampler
 from gradmesh.data.statistics import compute_statistics

@@ -1,7 +1,10 @@
 """The `gradmesh` command. Each command imports what it needs, so that `--help` is fast."""
 
+import atexit
+import gc
 import os
 import sys
+from functools import partial
 from typing import Annotated, Any
 
 import typer
@@ -12,6 +15,10 @@ from gradmesh.cli.parameters import ProxyUrl
 from gradmesh.cli.streams import enable_utf8
 from gradmesh.errors import GradmeshError, InputError, report_file_errors
 from gradmesh.threads import exit_if_blocked
+
+# Most of their objects are imported modules, on which the collector spends 0.1 s in vain.
+_QUERY_COMMANDS = ("status", "audit", "checkpoints", "set", "finish", "restore", "stop")
+_QUERY_COLLECTION_THRESHOLD = 100_000
 
 
 class _ErrorReportingGroup(TyperGroup):
@@ -53,6 +60,7 @@ def _print_version(is_requested: bool) -> None:
 
 @app.callback()
 def configure_process(
+    context: typer.Context,
     version: Annotated[
         bool, typer.Option("--version", callback=_print_version, help="Print the version and exit.")
     ] = False,
@@ -65,6 +73,11 @@ def configure_process(
     enable_utf8()
     # OpenBLAS would start a thread for each core when NumPy is imported.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+    # The interpreter's shutdown would otherwise search all objects for cycles, several times.
+    atexit.register(gc.freeze)
+    if context.invoked_subcommand in _QUERY_COMMANDS:
+        context.call_on_close(partial(gc.set_threshold, *gc.get_threshold()))
+        gc.set_threshold(_QUERY_COLLECTION_THRESHOLD)
 
 
 for _commands in (training, inspection, models, deployment, steering):

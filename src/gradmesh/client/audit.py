@@ -38,13 +38,17 @@ class JobAudit(AuditReport, frozen=True, kw_only=True):
 
 def audit_job(path: Path, wait_seconds: float = DEFAULT_WAIT_SECONDS) -> JobAudit:
     """Audit a run or the job of a kit. Wait up to `wait_seconds` for a first online verdict."""
-    cluster = update_membership(open_cluster(path))
-    deadline = time.monotonic() + wait_seconds
+    cluster = open_cluster(path)
+    deadline, is_updated = time.monotonic() + wait_seconds, False
     while True:
         if cluster.run and (report := _audit_disks(cluster, cluster.run)):
             report = JobAudit(**asdict(report), mode="offline")
             return _add_rejected_files(report, collect_rejected_files(cluster))
         answers = _collect_answers(cluster)
+        version = max((answer.status.membership_version for answer in answers), default=0)
+        if version > cluster.membership.version and not is_updated:
+            cluster, is_updated = update_membership(cluster), True
+            continue
         report = judge_answers(cluster, answers)
         # A verdict is also incomplete for a moment while the terms of live workers are spreading.
         is_waiting = report.verdict == "incomplete" and not (
@@ -118,7 +122,8 @@ def _collect_answers(cluster: Cluster) -> list[Answer]:
 
 
 def _add_all_answers(cluster: Cluster, answers: Sequence[Answer], query: Query) -> list[Answer]:
-    result = query_all_workers(cluster.kit, cluster.get_addresses(), query)
+    view = select_view([answer.status for answer in answers], cluster)
+    result = query_all_workers(cluster.kit, cluster.get_addresses(), query, view)
     # A worker that has exited since the first query keeps its vote.
     latest = {answer.status.index: answer for answer in (*answers, *result.answers)}
     return list(latest.values())

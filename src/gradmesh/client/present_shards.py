@@ -91,7 +91,7 @@ def _fetch_reports(cluster: Cluster, *, needs_all: bool) -> dict[int, WorkerRepo
     answers = result.answers
     if answers and needs_all:
         answers = query_all_workers(
-            cluster.kit, cluster.get_addresses(), Query(attachment="none")
+            cluster.kit, cluster.get_addresses(), Query(attachment="none"), view
         ).answers
     own_reports = {r.index: r for a in answers for r in a.reports if r.index == a.status.index}
     if own_reports and count_attackers(len(cluster.membership.members)):

@@ -1,7 +1,8 @@
 """Control queries: what the command line asks running workers."""
 
 import asyncio
-from collections.abc import Callable, Coroutine, Mapping, Sequence
+import math
+from collections.abc import Callable, Coroutine, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import dataclass, field
@@ -10,11 +11,13 @@ from typing import TypeVar
 
 import msgspec
 
+from gradmesh.client.worker_groups import WorkerGroup, group_workers
 from gradmesh.protocol import StripeRequest, WorkerStatus
 from gradmesh.provisioning.kit import Kit
 from gradmesh.transport.control import query_worker
 from gradmesh.transport.errors import LinkError, LinkTimeoutError
 from gradmesh.transport.handshake import Address
+from gradmesh.transport.resolver import has_pending_lookup
 from gradmesh.worker.query_handler import Answer, Query, decode_answer
 
 # Each worker knows the whole cluster, so a few answers are enough.
@@ -25,13 +28,20 @@ _MAX_UNHEDGED_WORKER_COUNT = 64
 _HEDGED_BATCH_SIZE = 9
 # Machines that are off occupy a connection each until the timeout.
 _MAX_CONNECTION_COUNT = 256
+# Half of a query's CPU time is the TLS handshake, which releases the GIL.
+_THREAD_COUNT = 2
 _TIMEOUT_SECONDS = 5.0
 # After conclusive answers, a paused or cut-off worker may delay the result by this much.
 _STRAGGLER_SECONDS = 0.5
+# This exceeds the round trip of a geostationary link.
+_MIN_IDLE_SECONDS = 0.75
+_POLL_SECONDS = 0.01
 # A worker reads a stripe only after the checkpoint that it is writing.
 _STRIPE_TIMEOUT_SECONDS = 20.0
 
 Result = TypeVar("Result")
+Collector = Callable[[int, Callable[[], None]], Coroutine[None, None, None]]
+Criterion = Callable[[Sequence[Answer]], bool]
 
 
 @dataclass
@@ -55,7 +65,7 @@ def query_workers(
     kit: Kit,
     addresses: Mapping[int, Address],
     query: Query,
-    is_conclusive: Callable[[Sequence[Answer]], bool] = bool,
+    is_conclusive: Criterion = bool,
 ) -> QueryResult:
     """Ask a few workers, spread over all of `addresses`, and more until one answers.
 
@@ -66,21 +76,34 @@ def query_workers(
     is_hedged = len(indexes) > _MAX_UNHEDGED_WORKER_COUNT
     batch_size = _HEDGED_BATCH_SIZE if is_hedged else _FIRST_BATCH_SIZE
     stride = max(1, len(indexes) // batch_size)
-    remaining = ((i, addresses[i]) for offset in range(stride) for i in indexes[offset::stride])
-    result = QueryResult()
-    while not result.answers and (batch := dict(islice(remaining, batch_size))):
-        _run_coroutine(_query_batch(kit, batch, query, result, is_conclusive))
+    remaining = (index for offset in range(stride) for index in indexes[offset::stride])
+    collect_answer = _create_collector(kit, addresses, query, result := QueryResult())
+    while not result.answers and (batch := list(islice(remaining, batch_size))):
+        _run_coroutine(_query_batch(collect_answer, batch, result, is_conclusive))
         batch_size = _LATER_BATCH_SIZE
     if not is_conclusive(result.answers):
-        batch = dict(islice(remaining, batch_size))
-        _run_coroutine(_query_batch(kit, batch, query, result, lambda _: False))
+        batch = list(islice(remaining, batch_size))
+        _run_coroutine(_query_batch(collect_answer, batch, result, lambda _: False))
     return result
 
 
-def query_all_workers(kit: Kit, addresses: Mapping[int, Address], query: Query) -> QueryResult:
-    """Ask every worker in `addresses`, and wait for each answer or failure."""
-    result = QueryResult()
-    _run_coroutine(_query_batch(kit, addresses, query, result, lambda _: False))
+def query_all_workers(
+    kit: Kit, addresses: Mapping[int, Address], query: Query, view: WorkerStatus | None = None
+) -> QueryResult:
+    """Ask every worker in `addresses`, and wait for each answer or failure.
+
+    With `view`, two kinds of workers get a short timeout, and the result omits those that miss it:
+    the workers of a site that accepts none of these connections, and those that are unreachable.
+    """
+    collect_answer = _create_collector(kit, addresses, query, result := QueryResult())
+    groups, timeout_seconds = group_workers(addresses, view), math.inf
+    if view is not None:
+        network = kit.manifest.job.apply_overrides(view.overrides).network
+        timeout_seconds = max(_MIN_IDLE_SECONDS, network.liveness_timeout_seconds / 3)
+    parts = (slice(offset, None, _THREAD_COUNT) for offset in range(_THREAD_COUNT))
+    coroutines = [_query_groups(collect_answer, groups, part, timeout_seconds) for part in parts]
+    with ThreadPoolExecutor(_THREAD_COUNT) as executor:
+        list(executor.map(asyncio.run, coroutines))
     return result
 
 
@@ -98,23 +121,16 @@ def _run_coroutine(coroutine: Coroutine[None, None, Result]) -> Result:
         return executor.submit(asyncio.run, coroutine).result()
 
 
-async def _query_batch(
-    kit: Kit,
-    addresses: Mapping[int, Address],
-    query: Query,
-    result: QueryResult,
-    is_conclusive: Callable[[Sequence[Answer]], bool],
-) -> None:
+def _create_collector(
+    kit: Kit, addresses: Mapping[int, Address], query: Query, result: QueryResult
+) -> Collector:
+    """Return a function that adds the answer or the failure of one worker to `result`."""
     hello, payload = kit.manifest.create_hello(), msgspec.msgpack.encode(query)
-    semaphore = asyncio.Semaphore(_MAX_CONNECTION_COUNT)
 
-    async def collect_answer(index: int, address: Address) -> None:
+    async def collect_answer(index: int, handle_connection: Callable[[], None]) -> None:
+        arguments = addresses[index], index, kit.credentials, hello, payload, _TIMEOUT_SECONDS
         try:
-            async with semaphore:
-                reply = await query_worker(
-                    address, index, kit.credentials, hello, payload, _TIMEOUT_SECONDS
-                )
-            answer = decode_answer(reply)
+            answer = decode_answer(await query_worker(*arguments, handle_connection))
             if answer.status.index != index:
                 raise msgspec.ValidationError(f"it has the index {answer.status.index}")
             result.answers.append(answer)
@@ -127,7 +143,13 @@ async def _query_batch(
         except msgspec.DecodeError as error:
             result.failures.append(f"Worker {index} sent an invalid answer: {error}.")
 
-    pending = {asyncio.create_task(collect_answer(*item)) for item in addresses.items()}
+    return collect_answer
+
+
+async def _query_batch(
+    collect_answer: Collector, indexes: Iterable[int], result: QueryResult, is_conclusive: Criterion
+) -> None:
+    pending = {asyncio.create_task(collect_answer(index, lambda: None)) for index in indexes}
 
     async def wait_for_task() -> None:
         """Raise any error that is no failure of a link, such as that of an invalid certificate."""
@@ -141,3 +163,37 @@ async def _query_batch(
         async with asyncio.timeout(_STRAGGLER_SECONDS):
             while pending and len(result.answers) < _FIRST_BATCH_SIZE:
                 await wait_for_task()
+
+
+async def _query_groups(
+    collect_answer: Collector, groups: Sequence[WorkerGroup], part: slice, timeout_seconds: float
+) -> None:
+    """Ask `part` of each group, until those have answered or no group is awaited."""
+    total_count = sum(len(group.indexes) for group in groups)
+
+    async def query_in_turn(group: WorkerGroup, indexes: Iterator[int]) -> None:
+        for index in indexes:
+            group.record_progress()
+            await collect_answer(index, group.record_connection)
+            group.pending_indexes.remove(index)
+
+    async def query_part() -> None:
+        """Each group has its own connections, so that a site that drops them delays no other."""
+        coroutines = []
+        for group in groups:
+            share = len(group.indexes) / total_count if group.is_reachable else 1
+            count = _FIRST_BATCH_SIZE + int(share * _MAX_CONNECTION_COUNT / part.step)
+            indexes = iter(group.indexes[part])
+            coroutines += [query_in_turn(group, indexes) for _ in group.indexes[part][:count]]
+        await asyncio.gather(*coroutines)
+
+    task, idle_count = asyncio.create_task(query_part()), 0
+    # A loop that was suspended sees its timers before its connections, so one check is too few.
+    while idle_count < 2:
+        await asyncio.wait([task], timeout=_POLL_SECONDS)
+        if task.done():
+            return task.result()
+        for group in groups if has_pending_lookup() else ():
+            group.record_progress()
+        is_awaited = any(group.is_awaited(timeout_seconds) for group in groups)
+        idle_count = 0 if is_awaited else idle_count + 1

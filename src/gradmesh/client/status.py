@@ -120,7 +120,7 @@ def _add_published_rounds(
         i for i in workers if workers[i].state == "unreachable"
     }
     others = {index: address for index, address in addresses.items() if index not in skipped}
-    result = query_all_workers(cluster.kit, others, Query(attachment="none"))
+    result = query_all_workers(cluster.kit, others, Query(attachment="none"), view)
     rounds = {s.index: s.round for s in (*statuses, *result.statuses)}
     logged_rounds: dict[int, int] = {}
     for member in (m for status in statuses if status.round is not None for m in status.members):

@@ -120,3 +120,24 @@ class DataConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_onl
         """Return the normalized names of the columns that training reads beside the features."""
         names = self.label, self.time_column, self.weight_column
         return [normalize_name(name) for name in names if name]
+
+
+class RowIdentity(msgspec.Struct, frozen=True, omit_defaults=True):
+    """A manifest stores it. Without an identifier or `uses_values`, a row has only its number.
+
+    Attributes:
+        id_column: The normalized name of the identifier.
+        is_required: Whether every file must have `id_column`, because the job names it.
+        uses_values: Whether the features identify a row that has no identifier.
+        has_nested_numbers: Whether a smaller fraction withholds a subset of the numbered rows.
+            Releases up to 0.6.0 selected unrelated rows for each fraction.
+    """
+
+    id_column: str | None = None
+    is_required: bool = False
+    uses_values: bool = False
+    has_nested_numbers: bool = False
+
+    @property
+    def uses_row_numbers(self) -> bool:
+        return self.id_column is None and not self.uses_values

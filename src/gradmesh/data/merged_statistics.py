@@ -16,7 +16,7 @@ from gradmesh.data.column_names import (
     is_recurring_name,
     is_row_name,
 )
-from gradmesh.data.config import DataConfig
+from gradmesh.data.config import DataConfig, RowIdentity
 from gradmesh.data.distribution import (
     Distribution,
     compute_bin_centers,
@@ -32,7 +32,7 @@ from gradmesh.data.encoding import (
 )
 from gradmesh.data.frequencies import estimate_frequencies
 from gradmesh.data.profiling import ColumnKind, ColumnStatistics
-from gradmesh.data.row_identity import RowIdentity, choose_identity, find_named_identifiers
+from gradmesh.data.row_identity import choose_identity, find_named_identifiers
 from gradmesh.data.statistics import ShardStatistics, build_schema_error
 from gradmesh.errors import InputError
 

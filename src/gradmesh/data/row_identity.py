@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 from gradmesh.data import keys, values
 from gradmesh.data.column_names import is_identifier_name, is_key_name, is_row_name
 from gradmesh.data.columns import Column, ColumnSelection
-from gradmesh.data.config import DataConfig, normalize_name
+from gradmesh.data.config import DataConfig, RowIdentity, normalize_name
 from gradmesh.data.encoding import ENCODING_VERSION, EncodingVersion, FeatureEncoding
 from gradmesh.data.key_text import normalize_keys
 from gradmesh.data.profiling import ColumnKind
@@ -33,27 +33,6 @@ _MIN_TIMESTAMP_FRACTION = 0.5
 _MIN_EQUAL_FRACTION = 0.05
 # A correction of the row changes such a timestamp.
 _UPDATE_TIME_NAME = re.compile("updat|modif|changed|edited")
-
-
-class RowIdentity(Struct, frozen=True, omit_defaults=True):
-    """A manifest stores it. Without an identifier or `uses_values`, a row has only its number.
-
-    Attributes:
-        id_column: The normalized name of the identifier.
-        is_required: Whether every file must have `id_column`, because the job names it.
-        uses_values: Whether the features identify a row that has no identifier.
-        has_nested_numbers: Whether a smaller fraction withholds a subset of the numbered rows.
-            Releases up to 0.6.0 selected unrelated rows for each fraction.
-    """
-
-    id_column: str | None = None
-    is_required: bool = False
-    uses_values: bool = False
-    has_nested_numbers: bool = False
-
-    @property
-    def uses_row_numbers(self) -> bool:
-        return self.id_column is None and not self.uses_values
 
 
 class RowSample(Struct, frozen=True, omit_defaults=True):

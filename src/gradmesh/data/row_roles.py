@@ -15,14 +15,14 @@ from numpy.typing import NDArray
 from gradmesh.data import keys
 from gradmesh.data.batch import Batch
 from gradmesh.data.columns import Column, ColumnSelection
-from gradmesh.data.config import DataConfig, normalize_name
+from gradmesh.data.config import DataConfig, RowIdentity, normalize_name
 from gradmesh.data.data_file import DataFile
 from gradmesh.data.encoding import FeatureEncoding
 from gradmesh.data.files import is_parquet, read_chunks
 from gradmesh.data.labels import parse_labels_and_weights, select_columns
 from gradmesh.data.profiling import ColumnKind
 from gradmesh.data.reader import encode_training_chunk, list_columns
-from gradmesh.data.row_identity import Hashes, RowIdentity, hash_values, is_update_time
+from gradmesh.data.row_identity import Hashes, hash_values, is_update_time
 from gradmesh.data.sources import ALL_TIMES, Source, TimeRange, count_group_rows, filter_chunk
 from gradmesh.data.time_window import read_source_chunks
 from gradmesh.kernels.hashing import generate_integers, mix_integers

@@ -29,7 +29,7 @@ from numpy.typing import NDArray
 
 from gradmesh.data.batch import Batch, concatenate_batches
 from gradmesh.data.children import run_in_children
-from gradmesh.data.config import DataConfig
+from gradmesh.data.config import DataConfig, RowIdentity
 from gradmesh.data.data_file import DataFile
 from gradmesh.data.encoding import FeatureEncoding
 from gradmesh.data.memo import Memo
@@ -46,7 +46,6 @@ from gradmesh.data.row_cache import (
     pack_rows,
     unpack_rows,
 )
-from gradmesh.data.row_identity import RowIdentity
 from gradmesh.data.row_roles import RowRoles
 from gradmesh.data.segments import SegmentPartition, StratifiedPartition, Stripes, plan_segments
 from gradmesh.data.shards import list_data_files

@@ -6,8 +6,8 @@ from typing import Any, Literal, TypeVar
 import msgspec
 from msgspec import Struct
 
+from gradmesh.data.config import RowIdentity
 from gradmesh.data.encoding import FeatureEncoding
-from gradmesh.data.row_identity import RowIdentity
 from gradmesh.data.shard_fingerprint import ShardFingerprint
 from gradmesh.data.shard_id import ShardLocation
 from gradmesh.decoding import create_checked_decoder

@@ -10,7 +10,6 @@ import numpy as np
 from msgspec import Struct
 from numpy.typing import NDArray
 
-from gradmesh.data.reader import iterate_batches
 from gradmesh.kernels.shares import count_share_bytes
 from gradmesh.protocol import (
     Roster,
@@ -132,6 +131,8 @@ def _create_byte_counter(
 
 def _sample_buckets(path: Path, manifest: Manifest, row_count: int) -> NDArray[np.int32]:
     """Return the distinct buckets of `row_count` random rows."""
+    # `status` imports this module, and needs no PyArrow.
+    from gradmesh.data.reader import iterate_batches
 
     def iterate_keys() -> Iterator[NDArray[np.int32]]:
         yield np.empty((0, manifest.encoding.categorical_count), np.int32)

@@ -4,7 +4,7 @@ import math
 from dataclasses import replace
 from pathlib import Path
 
-from gradmesh.data.row_identity import RowIdentity
+from gradmesh.data.config import RowIdentity
 from gradmesh.data.row_roles import RowRoles
 from gradmesh.data.shard_fingerprint import find_digests
 from gradmesh.data.shard_id import read_shard_id

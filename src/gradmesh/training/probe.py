@@ -68,7 +68,7 @@ def compute_probe(trainer: Trainer, encoding: FeatureEncoding, is_signed: bool) 
 
 
 def create_probe_rows(
-    encoding: FeatureEncoding, generator: np.random.RandomState, is_signed: bool
+    encoding: FeatureEncoding, generator: "np.random.RandomState", is_signed: bool
 ) -> Batch:
     """Positive numeric inputs are for a model that needs them, as for a logarithm."""
     numeric = generator.uniform(-4 if is_signed else 0.01, 4, (_ROW_COUNT, encoding.numeric_count))
@@ -78,7 +78,7 @@ def create_probe_rows(
     return Batch(numeric.astype(np.float32), buckets.astype(np.int32), labels)
 
 
-def _create_parameters(trainer: Trainer, generator: np.random.RandomState) -> FloatVector:
+def _create_parameters(trainer: Trainer, generator: "np.random.RandomState") -> FloatVector:
     """Activations keep their scale, and buffers are positive, as a variance must be."""
     values = generator.standard_normal(_PERIOD).astype(np.float32)
     parameters = np.resize(values, trainer.layout.parameter_count)

@@ -1,6 +1,7 @@
 """The client side of a control connection: one query to one worker, and its reply."""
 
 import asyncio
+from collections.abc import Callable
 
 from gradmesh.arrays import Buffer
 from gradmesh.transport.certificates import Credentials, create_ssl_context
@@ -18,8 +19,12 @@ async def query_worker(
     hello: Hello,
     payload: bytes,
     timeout: float,
+    handle_connection: Callable[[], None] = lambda: None,
 ) -> bytes:
-    """Return what the worker's `handle_control` returns for `payload`, or raise `LinkError`."""
+    """Return what the worker's `handle_control` returns for `payload`, or raise `LinkError`.
+
+    `handle_connection` is called once the TCP connection or the proxy's tunnel is open.
+    """
     context = create_ssl_context(credentials, is_server=False)
     connection = Connection(context, MAX_CONTROL_FRAME_BYTES)
     handshake = Handshake(credentials, hello, is_authorized=lambda _: True)
@@ -31,6 +36,7 @@ async def query_worker(
 
     try:
         await connect_socket(connection, address, timeout)
+        handle_connection()
         async with asyncio.timeout(timeout):
             await handshake.greet_listener(connection, expected_index, is_control=True)
             connection.send_frame(payload)

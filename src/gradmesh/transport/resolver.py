@@ -35,5 +35,9 @@ async def resolve_host(host: str, timeout: float) -> list[str]:
         ) from None
 
 
+def has_pending_lookup() -> bool:
+    return not all(lookup.done() for lookup in list(_lookups.values()))
+
+
 def _list_ip_addresses(host: str) -> list[str]:
     return [str(info[4][0]) for info in socket.getaddrinfo(host, None, type=socket.SOCK_STREAM)]
