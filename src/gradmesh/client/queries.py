@@ -192,7 +192,8 @@ async def _query_groups(
     while idle_count < 2:
         await asyncio.wait([task], timeout=_POLL_SECONDS)
         if task.done():
-            return task.result()
+            task.result()
+            return
         for group in groups if has_pending_lookup() else ():
             group.record_progress()
         is_awaited = any(group.is_awaited(timeout_seconds) for group in groups)
