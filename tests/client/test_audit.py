@@ -34,7 +34,7 @@ def audit_statuses(monkeypatch, statuses, sample_size=5):
     cluster = SimpleNamespace(
         run=None,
         kit=KIT,
-        membership=SimpleNamespace(members=range(20), amendments=[]),
+        membership=SimpleNamespace(members=range(20), amendments=[], version=0),
         get_addresses=dict,
         query_members=lambda: SimpleNamespace(answers=answers[:sample_size]),
     )
