@@ -165,7 +165,7 @@ def test_the_history_is_written_although_no_round_ends(tmp_path, monkeypatch):
     stop_workers(simulator, [1, 2])
     simulator.queue.run_for(2)
 
-    recorder.write_if_due()
+    recorder.write_if_due(lambda write: write())
 
     assert read_history(tmp_path, "job").status.audit.missing_workers == (1, 2)
 

@@ -5,6 +5,8 @@ import subprocess
 import sys
 from functools import partial
 
+import pytest
+
 from tests.provisioning.test_deployment import start_worker
 from tests.worker.jobs import provision_weight_job, wait_for_status
 from tests.workspace import wait_until
@@ -29,6 +31,12 @@ def block_on_request(function):
             ThreadPoolExecutor(1).submit(time.sleep, 3600).result()
         return function(*arguments)
     return call_function
+"""
+BLOCKED_COMMIT_SOURCE = "os.fdatasync = block_on_request(int)"
+BLOCKED_HISTORY_SOURCE = """
+from gradmesh.monitoring import recorder
+recorder._WRITE_INTERVAL_SECONDS = 0.1
+recorder.write_atomically = block_on_request(recorder.write_atomically)
 """
 
 
@@ -65,9 +73,12 @@ def test_sigterm_ends_a_starting_worker_with_exit_code_0(workspace):
     assert worker.wait(60) == 0
 
 
-def test_a_worker_answers_while_a_sync_hangs(workspace):
+@pytest.mark.parametrize(
+    "patch", [BLOCKED_COMMIT_SOURCE, BLOCKED_HISTORY_SOURCE], ids=["log", "history"]
+)
+def test_a_worker_answers_while_a_sync_hangs(workspace, patch):
     provision_weight_job(workspace, 1, rounds=100_000)
-    source = BLOCKING_SOURCE + "os.fdatasync = block_on_request(int)\nimport gradmesh.__main__"
+    source = f"{BLOCKING_SOURCE}{patch}\nimport gradmesh.__main__"
     with subprocess.Popen([sys.executable, "-c", source, *WORKER_ARGUMENTS]) as worker:
         try:
             workspace.set_step_seconds(0.001)

@@ -7,6 +7,7 @@ from collections import defaultdict
 from collections.abc import Callable, Collection, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -26,6 +27,8 @@ from gradmesh.storage.files import write_atomically
 
 _WRITE_INTERVAL_SECONDS = 60.0
 _PARTICIPATION_HORIZON_ROUNDS = 1000
+
+WriteRunner = Callable[[Callable[[], None]], None]
 
 
 class HistoryRecorder:
@@ -49,9 +52,9 @@ class HistoryRecorder:
         if (reported_round or 0) >= self._due_round:
             self._record_status(self._get_status())
 
-    def write_if_due(self) -> None:
+    def write_if_due(self, run_write: WriteRunner) -> None:
         if time.monotonic() - self._written_at >= _WRITE_INTERVAL_SECONDS:
-            self.write_history()
+            self.write_history(run_write)
 
     def create_history(self) -> History:
         status = self._get_status()
@@ -66,13 +69,19 @@ class HistoryRecorder:
             reports=self.quality_board.list_reports(),
         )
 
-    def write_history(self) -> None:
+    def write_history(self, run_write: WriteRunner) -> None:
+        """`run_write` gets the blocking call. No further write is due until that has returned."""
         self._written_at = time.monotonic()
         # A worker that has not joined knows less than the stored status does.
         if (history := self.create_history()).status.round is not None:
-            # Training does not depend on the file, and the next commit reports a failing disk.
-            with suppress(OSError):
-                write_atomically(self._path, msgspec.msgpack.encode(history))
+            self._written_at = math.inf
+            run_write(partial(self._write_file, msgspec.msgpack.encode(history)))
+
+    def _write_file(self, content: bytes) -> None:
+        # Training does not depend on the file, and the next commit reports a failing disk.
+        with suppress(OSError):
+            write_atomically(self._path, content)
+        self._written_at = time.monotonic()
 
     def _record_status(self, status: WorkerStatus) -> None:
         assert status.round is not None

@@ -171,8 +171,8 @@ class WorkerDriver(EndpointDriver):
             self._reported_progress = progress
             self._report_progress()
         if node.is_done:
-            # The file must exist before queries fail, or a report would find neither.
-            self.components.history_recorder.write_history()
+            # `run` awaits this write before queries fail, or a report would find neither.
+            self.components.history_recorder.write_history(self._write_on_thread)
             self._outcome.set_result(None)
         else:
             self._set_timer(node.deadline, now)
@@ -231,8 +231,6 @@ class WorkerDriver(EndpointDriver):
             return
         queue = self._queues[name]
         queue.popleft().finish(result, self._read_time())
-        if name == "commits":
-            self.components.history_recorder.write_if_due()
         if queue and not self._outcome.done():
             self._start_computation(queue[0])
         self._advance_core()
@@ -259,10 +257,11 @@ class WorkerDriver(EndpointDriver):
             progress = WorkerProgress(
                 plan.position, round_number, step_index, node.loss, is_finished
             )
-        # The history is written on the loop's thread, and a busy disk may be stalled.
-        if not self._queues["commits"]:
-            self.components.history_recorder.write_if_due()
+        self.components.history_recorder.write_if_due(self._write_on_thread)
         self.components.host.report_progress(progress, time.monotonic())
+
+    def _write_on_thread(self, write: Callable[[], None]) -> None:
+        self._executors["files"].submit(write, lambda _: None)
 
 
 def _is_learner_call(action: object) -> bool:
