@@ -20,6 +20,8 @@ from benchmarks.peers.systems import load_system
 from benchmarks.peers.trial import Directories, Trial, Worker, WorkerRecord
 
 _SAMPLE_SECONDS = 0.25
+# A machine with many connections is sampled less often, because its workers need the cores.
+_MAX_SAMPLING_FRACTION = 0.01
 # The local address, the peer's address and the bytes sent, in a line of `ss`.
 _CONNECTION_PATTERN = re.compile(
     r"^\S+ +\d+ +\d+ +(\S+) +((?:\[::ffff:)?([\d.]+)\]?:\d+)\s.*? bytes_sent:(\d+)", re.MULTILINE
@@ -89,7 +91,7 @@ class _TrafficCounter:
     def __init__(self, worker: Worker) -> None:
         task = worker.trial.task
         self.sent_bytes: dict[tuple[str, str], int] = {}
-        self._sample_time = 0.0
+        self._next_time = 0.0
         self._remote_addresses = {
             socket.gethostbyname(host)
             for index, host in enumerate(worker.trial.hosts)
@@ -97,10 +99,11 @@ class _TrafficCounter:
         }
 
     def sample_connections(self) -> None:
-        if not self._remote_addresses or time.monotonic() < self._sample_time + _SAMPLE_SECONDS:
+        if not self._remote_addresses or (start := time.monotonic()) < self._next_time:
             return
-        self._sample_time = time.monotonic()
         output = subprocess.check_output(["ss", "-tinHO"], text=True)
         for local, peer, address, byte_count in _CONNECTION_PATTERN.findall(output):
             if address in self._remote_addresses:
                 self.sent_bytes[local, peer] = int(byte_count)
+        seconds = (time.monotonic() - start) / _MAX_SAMPLING_FRACTION
+        self._next_time = start + max(_SAMPLE_SECONDS, seconds)
