@@ -25,8 +25,9 @@ _WAIT_DESCRIPTIONS = {
         "`gradmesh members waive KITS INDEX...`."
     ),
     "gradients": (
-        "waiting for gradients: a quorum is connected, and workers are still computing. If a round "
-        "should not take this long, check their processors and the disks of their shards."
+        "waiting for gradients: a quorum is connected, and workers are still computing, syncing or "
+        "sending. If a round should not take this long, check their processors, the links between "
+        "sites, and the disks of their state directories and shards."
     ),
     "stragglers": (
         "waiting for slow workers: each round needs a gradient from each. If they take too long, "
