@@ -66,8 +66,9 @@ The benchmark's cells up to 0.3% positives ran with the constant precision 2, wh
 
 **Cost.** With a rare label, a logistic model had 0.7% more loss where the keys of one column have no effect. `export` of a continuous job asks the workers once more. Manifests have the resolved values, so a resumed job keeps its penalty.
 
-## Still open: sigmoid layers beside key offsets
+## Sigmoid layers beside key offsets
 
-An independent test of the last revision found it. The lower penalty needs a sigmoid on every path, so a wide-and-deep module with sigmoid layers gets the full one, as in 0.6.0.
-On 6,000 rows it then ignores all numeric columns: an AUC of 0.61, against 0.78 with the lower penalty. The offsets keep its scores from being constant, so nothing warns.
-`test_sigmoid_layers_beside_key_offsets_lower_the_default_penalty` is an expected failure.
+An independent test of the last revision found it. The lower penalty needed a sigmoid on every path, so a wide-and-deep module with sigmoid layers got the full one, as in 0.6.0.
+On 6,000 rows it then ignored all numeric columns: an AUC of 0.61, against 0.78 with the lower penalty. The offsets kept its scores from being constant, so nothing warned.
+The rule now also applies to the input of each matrix product and convolution. A gate still does not count, because the values that it multiplies have passed no sigmoid.
+Test: `test_sigmoid_layers_beside_key_offsets_lower_the_default_penalty`.

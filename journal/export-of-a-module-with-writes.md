@@ -7,8 +7,4 @@ The export now writes the newest checkpoint in that case, as it does for a progr
 
 The test is `test_a_module_that_writes_in_forward_is_exported_from_its_newest_checkpoint`.
 
-## Still open
-
-The same test found that a loop's write after the job's last `step` is missing from the export and from a later start. The final checkpoint is the state directly after that step.
-A fix must run the loop's code up to its next iteration before that checkpoint, on enough workers to certify it. A loop that breaks or validates there would delay the job's end, and a worker that restarts has no such code to run. I have not built it.
-`test_the_final_checkpoint_has_the_write_after_the_last_step` is an expected failure.
+The same test found that an export [lacked a loop's last write](last-write-of-a-loop.md).

@@ -94,7 +94,6 @@ def test_sigmoid_layers_lower_the_default_penalty(activate, factor):
     assert resolve_penalty(activate) == factor * resolve_penalty(torch.relu) > 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the offsets have no sigmoid")
 def test_sigmoid_layers_beside_key_offsets_lower_the_default_penalty():
     class WideNetwork(Network):
         def __init__(self, function):

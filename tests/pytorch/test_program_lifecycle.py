@@ -223,3 +223,24 @@ def test_child_that_is_forked_during_a_stop_does_not_keep_the_port(
         stop_job(tmp_path / "kits/worker-0")
     with start_worker(tmp_path, 0)[1] as optimizer:
         assert (optimizer.round, next(iterators.pop()).item()) == (0, 0)
+
+
+@pytest.mark.parametrize("ending", ["is_finished", "break", "close"])
+def test_a_later_start_has_the_write_after_the_last_step(provision_kits, tmp_path, ending):
+    network = "[network]\nliveness_timeout_seconds = 1\nlinger_seconds = 1"
+    provision_kits(tmp_path, 1, f"rounds = 5\nlocal_steps = 1\n{network}")
+    model, optimizer = start_worker(tmp_path, 0)
+    with optimizer:
+        batches = optimizer.iterate_batches(DataLoader(range(9)))
+        for _ in batches:
+            model[0].backward()
+            optimizer.step()
+            model[0].data.mul_(0.5)
+            if ending != "is_finished" and optimizer.round == 5:
+                break
+        if ending == "break":
+            del batches
+            assert optimizer.applied_weights
+    later_model, optimizer = start_worker(tmp_path, 0)
+    optimizer.close()
+    assert model[0].item() == later_model[0].item() == -(1 - 0.5**5)

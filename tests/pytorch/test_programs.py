@@ -108,15 +108,30 @@ def test_a_step_with_a_closure_gives_pytorchs_result(check_program, keyword):
     check_program(Program(run_step=run_step), {})
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the write follows the checkpoint")
+def average_weight(loop):
+    """Neither write may be repeated."""
+    loop.weight.data.mul_(0.9)
+    loop.module.average.lerp_(loop.weight.data, 0.5)
+
+
+AVERAGING_PROGRAM = Program(
+    run_setup=lambda loop: loop.module.register_buffer("average", torch.zeros(6, 4)),
+    run_after=average_weight,
+)
+
+
+@pytest.mark.parametrize("faults", [{}, {"slow": None}, {"restart_all": ROUND_COUNT - 1}], ids=str)
+@pytest.mark.parametrize("program", [PROGRAMS["clamp_after_step"], AVERAGING_PROGRAM])
 def test_the_final_checkpoint_has_the_write_after_the_last_step(
-    kit_directory, tmp_path, monkeypatch
+    kit_directory, tmp_path, monkeypatch, program, faults
 ):
-    core = ScriptedCore(PROGRAMS["clamp_after_step"], {}, kit_directory, tmp_path)
+    core = ScriptedCore(program, faults, kit_directory, tmp_path)
     monkeypatch.setattr("gradmesh.pytorch.background_worker.run_learner", core.run_learner)
     module_values, *_ = core.run_job()
     stored = torch.from_numpy(core.checkpoints[ROUND_COUNT].parameters)
     assert torch.isin(stored, module_values).all()
+    expected = program.compute_plain_result(core.contributors)
+    torch.testing.assert_close(module_values, expected, atol=2e-5, rtol=0)
 
 
 @pytest.mark.parametrize("name", DIVERGING_PROGRAMS)

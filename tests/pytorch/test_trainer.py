@@ -343,7 +343,6 @@ def test_a_large_buffer_does_not_change_the_rate():
     assert np.array_equal(train_module(1), train_module(64))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the parameters share their memory")
 def test_two_modules_of_a_factory_that_wraps_a_stored_tensor_are_independent():
     stored = torch.ones(1, ENCODING.numeric_count)
 

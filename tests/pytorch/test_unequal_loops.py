@@ -34,13 +34,7 @@ def test_another_limit_of_the_gradient_norm_is_refused():
         run_loops(loops)
 
 
-@pytest.mark.parametrize(
-    "has_loop_state",
-    [
-        False,
-        pytest.param(True, marks=pytest.mark.xfail(reason="edits lose the vote", strict=True)),
-    ],
-)
+@pytest.mark.parametrize("has_loop_state", [False, True])
 def test_edits_at_the_ends_of_unequal_epochs_are_refused(has_loop_state):
     def create_epoch_loop(rank):
         def edit_rate(group, position):
@@ -50,3 +44,26 @@ def test_edits_at_the_ends_of_unequal_epochs_are_refused(has_loop_state):
 
     with pytest.raises(InputError, match="different edits"):
         run_loops([create_epoch_loop(rank) for rank in range(3)])
+
+
+def test_a_declared_count_of_unequal_epochs_is_refused():
+    def create_epoch_loop(rank):
+        def count_epoch(_, position):
+            state["epoch"] += position == 4 + 2 * rank
+
+        return create_loop(rank, count_epoch, state := {"epoch": 0})
+
+    with pytest.raises(InputError, match=r"different edits in round 4 \(epoch\)"):
+        run_loops([create_epoch_loop(rank) for rank in range(3)])
+
+
+def test_a_lowest_loss_and_a_repeated_edit_of_one_worker_take_the_median():
+    def create_tracking_loop(rank):
+        def edit_rate(group, position):
+            state["best_loss"] -= position in ((0, 5) if rank == 0 else (0,))
+            group["lr"] = 0.5 if rank == 0 and position > 2 else group["lr"]
+
+        return create_loop(rank, edit_rate, state := {"best_loss": 9.0})
+
+    run_loops(loops := [create_tracking_loop(rank) for rank in range(3)])
+    assert [loop.replica.list_rates() for loop in loops] == [[1.0]] * 3

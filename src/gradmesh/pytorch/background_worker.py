@@ -69,9 +69,14 @@ class _LearnerProxy:
 
 
 class BackgroundWorker:
-    """After the job, it answers clients and late workers while the program continues."""
+    """After the job, it answers clients and late workers while the program continues.
+
+    Attributes:
+        finish_loop: Set while the final checkpoint waits for the loop. `close` calls it first.
+    """
 
     def __init__(self, kit: Kit, state_directory: Path, parameter_count: int) -> None:
+        self.finish_loop: Callable[[], None] | None = None
         member = kit.create_membership().members.get(get_worker_index(kit))
         self._resources = {state_directory.resolve(), member and member.address} - {None, ""}
         for other in list(_open_workers):
@@ -112,6 +117,8 @@ class BackgroundWorker:
 
     def close(self) -> None:
         """Abandon the round in progress, or wait for the exit that follows the job's end."""
+        if self.finish_loop:
+            self.finish_loop()
         if self._has_pending_call and not self._is_closed:
             logging.getLogger(__name__).warning(
                 "the training loop ended before the job, so the module does not hold the final "

@@ -11,7 +11,7 @@ journal/replicated-optimizer.md and journal/undeclared-counters.md have the alte
 """
 
 import math
-from collections.abc import Callable, Generator
+from collections.abc import Callable, Generator, Iterable
 from dataclasses import replace
 from itertools import takewhile
 from typing import NamedTuple, TypeVar
@@ -35,6 +35,7 @@ from gradmesh.training.pytorch.schedule import (
     Settings,
     apply_difference,
     compute_difference,
+    is_state_dict,
     select_loop_state,
 )
 
@@ -47,6 +48,8 @@ _DIFFERENT_RUNS = "two runs of round {} make different edits"
 
 
 class Body(NamedTuple):
+    """One with a `step_count` of 0 has only the code after the job's last `step`."""
+
     position: int
     step_index: int
     step_count: int
@@ -83,7 +86,7 @@ class LoopLearner:
     """A `Learner` for the loop's thread. The methods that may need a body are generators.
 
     Args:
-        has_loop_state: Whether the program has declared its variables, which waives the checks.
+        has_loop_state: Whether the program has declared its variables, which waives most checks.
         is_first_start: Whether the program cannot have loaded a checkpoint of this job.
         has_initial_values: Whether its hyperparameters are known to be those of round 0.
         rank: The number of members with a lower index, or None for a job's only member.
@@ -121,6 +124,10 @@ class LoopLearner:
         # A loop that records an edit in its own variable does not make it again.
         self._future_edits: dict[int, Settings] = {}
         self._writes, self._may_restore = WriteHistory(replica), False
+        # Whether the loop waits in `step`, so that its next body begins with the code after that.
+        self._is_in_step = False
+        # The loop's edits that the last step has not adopted.
+        self._lost_edits: Settings = {}
 
     def compute_gradient(self, task: GradientTask) -> LoopCall[Gradient]:
         # The core ignores an error of a task with zero labels, and expects the next to repeat it.
@@ -168,11 +175,14 @@ class LoopLearner:
         settings = self._schedule.get_settings(step.position)
         self._update_rate_factor(step)
         has_report = self._replica.apply_step(step, (self._rank or 0) % _OFFSET_COUNT)
-        if has_report and is_checked and not self._has_loop_state:
-            self._compare_edits(settings, self._schedule.edits.get(step.position, {}))
+        lost_edits, self._lost_edits = self._lost_edits, {}
+        if has_report and is_checked:
+            self._compare_edits(settings, self._schedule.edits.get(step.position, {}), lost_edits)
         self._future_edits.pop(step.position, None)
         self._step_index = None
         self._may_restore = bool(step.absent_shards) and not self._config.is_continuous
+        if self._replica.has_ever_written:
+            yield from self._run_final_writes(step)
 
     def load_state(self, state: LearnerState) -> LoopCall[None]:
         if is_converted_state(state) and not self._has_initial_values:
@@ -200,10 +210,20 @@ class LoopLearner:
         factor = min(1.0, (config.rounds - call.position) / config.decay_rounds)
         self._replica.rate_factor = factor if config.rounds < self._config.rounds else 1.0
 
-    def _compare_edits(self, settings: Settings, job_edits: Settings) -> None:
+    def _run_final_writes(self, step: Step) -> LoopCall[None]:
+        """No round follows the job's last step, so its checkpoint needs the writes after it."""
+        position = step.position + 1
+        is_last = position == override_table(self._config, "training", step.overrides).rounds
+        if is_last and self._is_in_step and self._outcome.result.loops_until_finished:
+            body = Body(position, self._outcome.result.next_step_index, 0)
+            yield from self._run_body(body, self._schedule.get_settings(position))
+            self._replica.keep_new_buffers()
+
+    def _compare_edits(self, settings: Settings, job_edits: Settings, lost_edits: Settings) -> None:
         """Raise InputError if only the loop or only the job has changed an item in this round.
 
         An item that changes in every round takes the median, which can equal a worker's next value.
+        With `loop_state`, the job may lack an edit for as long as the loop repeats it.
         """
         own_edits, previous = self._outcome.edits, self._schedule.edits.get(self._position - 1, {})
         unshared = {
@@ -213,7 +233,19 @@ class LoopLearner:
             and key not in previous
             and not _is_close(value, settings.get(key))
         }
-        if unshared and not self._outcome.result.is_loader_empty:
+        if self._has_loop_state:
+            # A value that the job has changed before, such as a lowest loss, takes the median.
+            changed = select_loop_state(compute_difference(self._schedule.initial, settings))
+            keys = unshared.keys() - job_edits.keys()
+            keys -= {key for key, value in changed.items() if not is_state_dict(value)}
+            self._lost_edits = {key: unshared[key] for key in keys}
+            if keys := lost_edits.keys() - own_edits.keys() - job_edits.keys():
+                raise InputError(
+                    f"the workers make different edits in round {self._position - 1} "
+                    f"({_format_names(keys)}), so the job lacks this loop's; compute edits from "
+                    "optimizer.round and not from a worker's own epochs, rows or loss"
+                )
+        elif unshared and not self._outcome.result.is_loader_empty:
             problem = f"the workers make different edits in round {self._position}"
             raise _create_counter_error(problem, unshared)
 
@@ -253,7 +285,8 @@ class LoopLearner:
                 probes = self._offset_counters(body, count)
                 # A first write stays, and replaces that of the round's own body.
                 yield from self._discard_effects(probes) if has_writes else probes
-        if has_history and (is_shift or self._has_skipped_edit(position)):
+        follows_final_writes = not (self._is_in_step or self._is_first_round)
+        if has_history and (is_shift or follows_final_writes or self._has_skipped_edit(position)):
             yield from self._discard_effects(self._run_probes(body))
         settings, has_written = schedule.get_settings(position), self._replica.has_written
         if is_restart and not has_history:
@@ -316,6 +349,7 @@ class LoopLearner:
     ) -> LoopCall[_Outcome]:
         self._replica.start_body(settings, body.position, values)
         result = yield body
+        self._is_in_step = body.step_count > 0
         has_written = self._replica.finish_body()
         self._seen_settings = self._replica.program.current
         edits = compute_difference(settings, self._seen_settings)
@@ -413,10 +447,13 @@ def _is_close(first: object, second: object) -> bool:
     return type(first) is type(second) is float and math.isclose(first, second, rel_tol=1e-9)
 
 
+def _format_names(keys: Iterable[str]) -> str:
+    return ", ".join(sorted({key.rpartition("/")[-1] for key in keys}))
+
+
 def _create_counter_error(problem: str, edits: Settings) -> InputError:
-    names = ", ".join(sorted({key.rpartition("/")[-1] for key in edits}))
     return InputError(
-        f"{problem} ({names}); compute edits from optimizer.round and not from the loop's own "
-        "counter or rows, or keep that variable, or a scheduler that the loop steps, in "
+        f"{problem} ({_format_names(edits)}); compute edits from optimizer.round and not from the "
+        "loop's own counter or rows, or keep that variable, or a scheduler that the loop steps, in "
         "loop_state. If you have removed the edit from the program, pass loop_state={}"
     )

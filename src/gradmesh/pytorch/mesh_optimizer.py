@@ -84,6 +84,8 @@ class MeshOptimizer:
         self._iterator_count = 0
         self._iterator_thread: threading.Thread | None = None
         self._is_finished = self._is_running = False
+        # The loop's thread, while the final checkpoint waits for its code after the last `step`.
+        self._final_thread: threading.Thread | None = None
         self._reads_round = self._loops_until_finished = False
         # Whether the loop has read `round` or `is_finished` since its last `step`.
         self._has_read_progress = False
@@ -128,6 +130,7 @@ class MeshOptimizer:
 
     def __exit__(self, error_type: object, *_: object) -> None:
         if error_type is None:
+            self._finish_final_body()
             self._check_step_count()
         self.close()
 
@@ -143,6 +146,7 @@ class MeshOptimizer:
     @property
     def is_finished(self) -> bool:
         self._loops_until_finished = self._has_read_progress = True
+        self._finish_final_body()
         return self._is_finished
 
     @property
@@ -239,6 +243,7 @@ class MeshOptimizer:
                 finally:
                     if self._iterator_count == iterator_number:
                         self._batch_end_index = None
+                    self._finish_final_body()
                 if self.is_finished or self.step_index != end_index:
                     break
             else:
@@ -247,8 +252,14 @@ class MeshOptimizer:
 
     def close(self) -> None:
         """Stop the worker, or wait for a finished one to exit. The process's exit does so too."""
-        self._is_running = False
         self._worker.close()
+        self._is_running = False
+
+    def _finish_final_body(self) -> None:
+        """Wait for the job's end, or for the next round if the job was extended."""
+        if self._final_thread is threading.current_thread():
+            self._final_thread = self._worker.finish_loop = None
+            self._start_body(BodyResult(0.0, self.step_index))
 
     def _check_step_count(self) -> None:
         """Refuse the end of a loop whose iterations would have sufficed without repeated rounds."""
@@ -272,6 +283,7 @@ class MeshOptimizer:
     def _add_step(
         self, is_loader_empty: bool, zero_label_loss: Callable[[], Tensor] | None = None
     ) -> None:
+        self._finish_final_body()
         if not self._is_running:
             raise GradmeshError("the worker has exited; end the loop once is_finished is true")
         if self._iterator_thread not in (None, threading.current_thread()):
@@ -309,6 +321,9 @@ class MeshOptimizer:
             return
         position, self.step_index, self._remaining_step_count = body
         self._round, self._is_running = position // self._training.scheduler_rounds, True
+        if not body.step_count:
+            self._final_thread = threading.current_thread()
+            self._worker.finish_loop = self._finish_final_body
         self._replica.assign_placeholders()
         if self._batch_end_index is not None:
             self._batch_end_index = self.step_index

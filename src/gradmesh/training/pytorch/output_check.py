@@ -4,12 +4,13 @@ A second sigmoid would confine the scores to 0.5 to 0.73, and training would not
 """
 
 import sys
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, nullcontext
 from typing import Any
 
 import torch
 from torch import Tensor, nn
+from torch.autograd.graph import Node
 from torch.utils._python_dispatch import TorchDispatchMode
 
 from gradmesh.errors import InputError
@@ -21,6 +22,7 @@ _RANGE_PRESERVING_OPERATIONS = (
     *("tocopy", "to.", "clone", "contiguous", "alias"),
 )
 _LOOKUP_OPERATIONS = ("embedding", "index", "gather", "take")
+_LAYER_OPERATIONS = ("addmm", "mm", "mv", "bmm", "linear", "convolution")
 _PROBABILITY_OPERATIONS = ("sigmoid", "softmax", "logsigmoid", "logsoftmax")
 
 
@@ -45,26 +47,39 @@ def check_evaluation(module: nn.Module, compute_output: Callable[[], Tensor]) ->
 
 
 def has_sigmoid_activation(output: Tensor, numeric: Tensor) -> bool:
-    """Whether each path from `numeric` or a table to `output` has a sigmoid, unlike with a gate."""
-    nodes, has_sigmoid = [output.grad_fn] if output.grad_fn else [], False
-    visited = set(nodes)
-    while nodes:
-        node = nodes.pop()
-        if node is numeric.grad_fn or _has_prefix(node.name(), _LOOKUP_OPERATIONS):
-            return False
-        if _has_prefix(node.name(), ("sigmoid", "hardsigmoid")):
-            has_sigmoid = True
-            continue
-        inputs = {item for item, _ in node.next_functions if item} - visited
-        nodes += inputs
-        visited |= inputs
-    return has_sigmoid
+    """Whether `output`, or a layer before it, gets `numeric` and the tables only through sigmoids.
+
+    Unlike an activation, a gate multiplies values that have passed no sigmoid.
+    """
+
+    def reads_input(root: Node, stop_prefixes: tuple[str, ...] = ()) -> bool:
+        return any(
+            node is numeric.grad_fn or _has_prefix(node.name(), _LOOKUP_OPERATIONS)
+            for node in _iterate_nodes(root, stop_prefixes)
+        )
+
+    return output.grad_fn is not None and any(
+        reads_input(node) and not reads_input(node, ("sigmoid", "hardsigmoid"))
+        for node in _iterate_nodes(output.grad_fn)
+        if node is output.grad_fn or _has_prefix(node.name(), _LAYER_OPERATIONS)
+    )
 
 
 def suspend_compiler() -> AbstractContextManager[Any]:
     """Run compiled functions eagerly, without the slow import of the compiler."""
     has_compiler = "torch._dynamo" in sys.modules
     return torch.compiler.set_stance("force_eager") if has_compiler else nullcontext()
+
+
+def _iterate_nodes(root: Node, stop_prefixes: tuple[str, ...] = ()) -> Iterator[Node]:
+    """Yield `root` and its inputs, except those that only a node with `stop_prefixes` reads."""
+    nodes, visited = [root], {root}
+    while nodes:
+        yield (node := nodes.pop())
+        if not _has_prefix(node.name(), stop_prefixes):
+            inputs = {item for item, _ in node.next_functions if item} - visited
+            nodes += inputs
+            visited |= inputs
 
 
 @torch.enable_grad()

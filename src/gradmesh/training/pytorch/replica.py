@@ -210,6 +210,14 @@ class Replica:
         self._has_run_body, self._new_buffers = self.gradient_sum.minibatch_count > 0, new_buffers
         return has_written
 
+    def keep_new_buffers(self) -> None:
+        """Apply the last body's writes to buffers, if no step will."""
+        buffers = self.flat_module.get_buffers()
+        for name, values in self._new_buffers.items():
+            buffers[name].data.copy_(values)
+        self._new_buffers = {}
+        self._buffers.record_values()
+
     def create_gradient(
         self,
         edits: Settings,

@@ -57,6 +57,10 @@ def select_loop_state(settings: Settings) -> Settings:
     return {key: value for key, value in settings.items() if key.startswith("loop_state/")}
 
 
+def is_state_dict(packed: object) -> bool:
+    return isinstance(packed, list) and packed[:1] == ["state_dict"]
+
+
 class ProgramSettings:
     """Reads and writes the objects that hold `Settings`. `current` is the last result of either."""
 

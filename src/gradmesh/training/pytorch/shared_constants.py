@@ -13,6 +13,8 @@ class SharedConstants:
     def __init__(self, first: nn.Module) -> None:
         items = (*first.modules(), *first.parameters(), *first.buffers())
         self._items = WeakValueDictionary({id(item): item for item in items})
+        # The allocator can reuse one for a later module, which only costs a copy.
+        self._addresses = set(map(_get_address, (*first.parameters(), *first.buffers()))) - {0}
 
     def list_trained_names(self, module: nn.Module) -> list[str]:
         """Return the shared parameters. A copy would escape their hooks and closures."""
@@ -20,8 +22,16 @@ class SharedConstants:
         return [name for name, item in parameters if item.requires_grad and id(item) in self._items]
 
     def replace_constants(self, module: nn.Module) -> None:
-        """Give `module` its own copy of each shared buffer and frozen parameter."""
+        """Give `module` its own copy of each shared buffer and frozen parameter.
+
+        A new tensor can share memory too, as `nn.Parameter(stored)` does.
+        """
         tensors = (*module.parameters(), *module.buffers())
+        for item in tensors:
+            if id(item) not in self._items and _get_address(item) in self._addresses:
+                item.data = item.data.clone()
+        for rnn in (item for item in module.modules() if isinstance(item, nn.RNNBase)):
+            rnn.flatten_parameters()
         copies = {
             id(item): deepcopy(item)
             for item in tensors
@@ -39,6 +49,10 @@ class SharedConstants:
         for name, tensor in (*module._parameters.items(), *module._buffers.items()):
             if id(tensor) in copies:
                 setattr(module, name, copies[id(tensor)])
+
+
+def _get_address(tensor: torch.Tensor) -> int:
+    return tensor.data_ptr() if tensor.layout == torch.strided else 0
 
 
 def _copy_container(module: nn.Module) -> nn.Module:
