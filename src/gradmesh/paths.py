@@ -62,6 +62,18 @@ def is_directory(path: Path) -> bool:
     return stat.S_ISDIR(_read_mode(path))
 
 
+def has_subdirectory(directory: Path, name: str) -> bool:
+    """As `is_directory`, without the cost of a `Path`: each shard needs 24 calls or more."""
+    if find_object(directory):
+        return is_directory(directory / name)
+    try:
+        return stat.S_ISDIR(os.stat(f"{directory}/{name}").st_mode)
+    except OSError as error:
+        if error.errno not in _ABSENCE_ERRORS:
+            raise
+        return False
+
+
 def is_regular_file(path: Path) -> bool:
     return stat.S_ISREG(_read_mode(path))
 

@@ -27,7 +27,9 @@ def run_check_command(
     from gradmesh.provisioning.preflight import analyze_provisioned_layout, check_job_as_written
     from gradmesh.provisioning.shard_identity import describe_duplicate_shards
 
-    plan = check_job_as_written(job_path, statistics_directory, allows_duplicates=True)
+    plan = check_job_as_written(
+        job_path, statistics_directory, may_fork=True, allows_duplicates=True
+    )
     output.print_plan(plan)
     layout = analyze_provisioned_layout(plan.manifest, plan.shard_paths)
     output.print_layout(layout, len(plan.manifest.members))
@@ -79,7 +81,7 @@ def run_provision_command(
     """Create the certificate authority, the manifest and one kit for each worker."""
     from gradmesh.provisioning.provision import describe_kits, provision_job
 
-    plan = provision_job(job_path, output_directory, statistics_directory)
+    plan = provision_job(job_path, output_directory, statistics_directory, may_fork=True)
     if is_json:
         output.print_json(describe_kits(plan, output_directory))
         return

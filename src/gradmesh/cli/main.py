@@ -13,6 +13,7 @@ from typer.core import TyperGroup
 from gradmesh.cli import deployment, inspection, members, models, steering, training
 from gradmesh.cli.parameters import ProxyUrl
 from gradmesh.cli.streams import enable_utf8
+from gradmesh.data.pandas_import import allow_pandas_import, block_pandas_import
 from gradmesh.errors import GradmeshError, InputError, report_file_errors
 from gradmesh.threads import exit_if_blocked
 
@@ -73,6 +74,8 @@ def configure_process(
     enable_utf8()
     # OpenBLAS would start a thread for each core when NumPy is imported.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+    block_pandas_import()
+    context.call_on_close(allow_pandas_import)
     # The interpreter's shutdown would otherwise search all objects for cycles, several times.
     atexit.register(gc.freeze)
     if context.invoked_subcommand in _QUERY_COMMANDS:

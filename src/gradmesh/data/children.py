@@ -11,6 +11,8 @@ from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack, contextmanager, suppress
 from typing import BinaryIO, NoReturn
 
+from gradmesh.data.pandas_import import block_pandas_import
+
 _PR_SET_PDEATHSIG = 1
 
 Task = Callable[[], bytes | memoryview]
@@ -63,6 +65,7 @@ def _start_child(task: Task) -> Iterator[Callable[[], mmap.mmap | None]]:
 def _write_result(task: Task, file: BinaryIO) -> NoReturn:
     try:
         ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
+        block_pandas_import()
         file.write(task())
         file.flush()
         os._exit(0)

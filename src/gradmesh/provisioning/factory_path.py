@@ -6,6 +6,7 @@ import time
 from contextlib import suppress
 from pathlib import Path
 
+from gradmesh.data.pandas_import import allow_pandas_import
 from gradmesh.errors import InputError
 from gradmesh.paths import read_file
 
@@ -25,6 +26,7 @@ def allow_factory_import(factory: str | None, directory: Path) -> None:
     """
     if factory is None:
         return
+    allow_pandas_import()
     entry = str(directory.resolve())
     if not (entry in _added_entries and entry in sys.path):
         while _added_entries:

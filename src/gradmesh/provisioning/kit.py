@@ -22,7 +22,7 @@ from gradmesh.provisioning.initial_model import link_initial_parameters
 from gradmesh.provisioning.manifest import AmendmentRecord, Manifest, verify_document
 from gradmesh.provisioning.topology import is_single_machine
 from gradmesh.storage.counter import mark_first_start
-from gradmesh.storage.files import write_atomically
+from gradmesh.storage.files import FileWriter, write_atomically
 from gradmesh.transport.certificates import Credentials, get_identity, load_private_key
 
 MANIFEST_FILE_NAME = "manifest.json"
@@ -32,6 +32,7 @@ AMENDMENTS_FILE_NAME = "amendments.jsonl"
 CERTIFICATE_FILE_NAME = "certificate.pem"
 PRIVATE_KEY_FILE_NAME = "private-key.pem"
 PRIVATE_MODE = 0o600
+_PUBLIC_MODE = 0o644
 
 _logger = logging.getLogger(__name__)
 
@@ -90,11 +91,11 @@ def get_worker_kit_directory(kits_directory: Path, index: int) -> Path:
     return kits_directory / f"worker-{index}"
 
 
-def write_kit(directory: Path, kit: Kit) -> None:
+def write_kit(directory: Path, kit: Kit, write_file: FileWriter = write_atomically) -> None:
     """Write the manifest last, so that a kit that has one is complete."""
     credentials = kit.credentials
-    write_atomically(directory / PRIVATE_KEY_FILE_NAME, credentials.private_key_pem, PRIVATE_MODE)
-    write_atomically(directory / CERTIFICATE_FILE_NAME, credentials.certificate_pem)
+    write_file(directory / PRIVATE_KEY_FILE_NAME, credentials.private_key_pem, PRIVATE_MODE)
+    write_file(directory / CERTIFICATE_FILE_NAME, credentials.certificate_pem, _PUBLIC_MODE)
     # A marker would outlast a first start on another machine. An only worker needs it to start.
     members = kit.manifest.members
     if kit.index is not None and (
@@ -105,13 +106,13 @@ def write_kit(directory: Path, kit: Kit) -> None:
         write_amendments(directory, kit.signed_amendments)
     if kit.manifest.initial_digest and kit.directory and kit.directory != directory:
         link_initial_parameters(kit.directory, directory)
-    write_manifest(directory, kit)
+    write_manifest(directory, kit, write_file)
 
 
-def write_manifest(directory: Path, kit: Kit) -> None:
-    write_atomically(directory / AUTHORITY_FILE_NAME, kit.credentials.authority_pem)
-    mode = PRIVATE_MODE if kit.manifest.job.data.hash_key else 0o644
-    write_atomically(directory / MANIFEST_FILE_NAME, kit.signed_manifest, mode)
+def write_manifest(directory: Path, kit: Kit, write_file: FileWriter = write_atomically) -> None:
+    write_file(directory / AUTHORITY_FILE_NAME, kit.credentials.authority_pem, _PUBLIC_MODE)
+    mode = PRIVATE_MODE if kit.manifest.job.data.hash_key else _PUBLIC_MODE
+    write_file(directory / MANIFEST_FILE_NAME, kit.signed_manifest, mode)
 
 
 def write_amendments(directory: Path, signed_amendments: tuple[bytes, ...]) -> None:

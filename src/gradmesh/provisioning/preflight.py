@@ -147,7 +147,11 @@ def check_job(
 
 
 def check_job_as_written(
-    job_path: Path, statistics_directory: Path | None, *, allows_duplicates: bool = False
+    job_path: Path,
+    statistics_directory: Path | None,
+    *,
+    may_fork: bool = False,
+    allows_duplicates: bool = False,
 ) -> JobPlan:
     """Check a job as a deployment if it names any address, and else as a local run."""
     has_addresses = any(site.addresses for site in load_job(job_path).sites)
@@ -155,6 +159,7 @@ def check_job_as_written(
         job_path,
         statistics_directory,
         needs_addresses=has_addresses,
+        may_fork=may_fork,
         allows_duplicates=allows_duplicates,
     )
     manifest, job = plan.manifest, plan.manifest.job

@@ -1,6 +1,5 @@
 """Creates a job's certificate authority, its signed manifest and its kits."""
 
-from concurrent.futures import ThreadPoolExecutor
 from itertools import zip_longest
 from pathlib import Path
 
@@ -19,23 +18,28 @@ from gradmesh.provisioning.kit import (
 )
 from gradmesh.provisioning.manifest import Manifest, sign_document
 from gradmesh.provisioning.preflight import JobPlan, check_job
-from gradmesh.storage.files import write_atomically
+from gradmesh.storage.files import write_atomically, write_new_files
 from gradmesh.transport.certificates import create_authority, get_public_key, issue_certificate
-
-# Concurrent syncs share journal commits.
-_WRITER_THREAD_COUNT = 32
 
 
 def provision_job(
-    job_path: Path, output_directory: Path, statistics_directory: Path | None = None
+    job_path: Path,
+    output_directory: Path,
+    statistics_directory: Path | None = None,
+    *,
+    may_fork: bool = False,
 ) -> JobPlan:
-    """Check the job, and write a kit for each worker under `output_directory`."""
+    """Check the job, and write a kit for each worker under `output_directory`.
+
+    Args:
+        may_fork: As for `check_job`.
+    """
     if is_regular_file(output_directory) or list_children(output_directory):
         raise InputError(
             f"{output_directory} is not an empty directory, and new kits would not work with "
             "existing ones; choose a new or empty directory"
         )
-    plan = check_job(job_path, statistics_directory, needs_addresses=True)
+    plan = check_job(job_path, statistics_directory, needs_addresses=True, may_fork=may_fork)
     write_kits(plan.manifest, output_directory, plan.initial_parameters)
     return plan
 
@@ -70,16 +74,15 @@ def write_kits(
     manifest = replace(manifest, members=tuple(members))
     signed_manifest = sign_document(authority, manifest)
 
-    def issue_kit(index: int | None, directory: Path) -> None:
-        write_kit(
-            directory, Kit(index, credentials[index], manifest, signed_manifest, (), kits_directory)
-        )
+    def create_kit(index: int | None) -> Kit:
+        return Kit(index, credentials[index], manifest, signed_manifest, (), kits_directory)
 
     key_path = kits_directory / AUTHORITY_KEY_FILE_NAME
     write_atomically(key_path, authority.private_key_pem, PRIVATE_MODE)
     if initial_parameters is not None:
         write_initial_parameters(kits_directory, initial_parameters)
-    directories = [get_worker_kit_directory(kits_directory, index) for index in indexes]
-    with ThreadPoolExecutor(_WRITER_THREAD_COUNT) as executor:
-        list(executor.map(issue_kit, indexes, directories))
-    issue_kit(None, kits_directory)
+    with write_new_files() as write_file:
+        for index in indexes:
+            directory = get_worker_kit_directory(kits_directory, index)
+            write_kit(directory, create_kit(index), write_file)
+    write_kit(kits_directory, create_kit(None))

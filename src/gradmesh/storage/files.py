@@ -3,7 +3,8 @@
 import os
 import secrets
 import stat
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import BinaryIO
@@ -13,13 +14,22 @@ from gradmesh.paths import add_error_filename
 _TEMPORARY_SUFFIX = ".gradmesh-tmp"
 PARTIAL_SUFFIX = ".gradmesh-partial"
 _ACL_ATTRIBUTE = "system.posix_acl_access"
+# Concurrent syncs share journal commits.
+_SYNC_THREAD_COUNT = 32
+
+
+FileWriter = Callable[[Path, bytes, int], None]
 
 
 def sync_directory(directory: Path) -> None:
     """Make the creations, renames and removals in `directory` durable."""
-    descriptor = os.open(directory, os.O_RDONLY | os.O_DIRECTORY)
+    _sync_path(directory, os.O_RDONLY | os.O_DIRECTORY)
+
+
+def _sync_path(path: Path, flags: int) -> None:
+    descriptor = os.open(path, flags)
     try:
-        with add_error_filename(directory):
+        with add_error_filename(path):
             os.fsync(descriptor)
     finally:
         os.close(descriptor)
@@ -91,6 +101,29 @@ def _copy_permissions(source: Path, descriptor: int, max_mode: int) -> None:
 def write_atomically(path: Path, data: bytes, mode: int = 0o644) -> None:
     with open_replacement(path, mode) as stream:
         stream.write(data)
+
+
+@contextmanager
+def write_new_files() -> Iterator[FileWriter]:
+    """Yield a function that creates a file and its directory. All are durable after the block.
+
+    A crash before that can leave any of them incomplete.
+    """
+    paths: list[Path] = []
+    directories: set[Path] = set()
+
+    def write_file(path: Path, data: bytes, mode: int) -> None:
+        if (directory := path.parent) not in directories:
+            directory.mkdir(exist_ok=True)
+            directories.update((directory, directory.parent))
+        descriptor = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, mode)
+        with add_error_filename(path), open(descriptor, "wb") as stream:
+            stream.write(data)
+        paths.append(path)
+
+    yield write_file
+    with ThreadPoolExecutor(_SYNC_THREAD_COUNT) as executor:
+        list(executor.map(lambda path: _sync_path(path, os.O_RDONLY), [*paths, *directories]))
 
 
 def remove_temporary_files(directory: Path) -> None:

@@ -7,6 +7,7 @@ import numpy as np
 
 from gradmesh.data.batch import Batch
 from gradmesh.data.encoding import FeatureEncoding
+from gradmesh.data.pandas_import import allow_pandas_import
 from gradmesh.errors import InputError
 from gradmesh.training.config import ModelConfig
 from gradmesh.training.logistic import LogisticTrainer
@@ -41,6 +42,7 @@ def create_example_batch(encoding: FeatureEncoding) -> Batch:
 
 
 def _call_factory(name: str, model_config: ModelConfig, encoding: FeatureEncoding) -> Trainer:
+    allow_pandas_import()
     try:
         factory = pkgutil.resolve_name(name)
     except (ImportError, AttributeError, ValueError) as error:

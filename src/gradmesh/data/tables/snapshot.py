@@ -19,7 +19,7 @@ from msgspec import Struct
 from gradmesh.errors import GradmeshError, InputError, ReadError
 from gradmesh.objects import find_object
 from gradmesh.paths import (
-    is_directory,
+    has_subdirectory,
     is_regular_file,
     list_children,
     resolve_path,
@@ -110,7 +110,7 @@ def detect_format(directory: Path) -> TableFormat | None:
 def _has_log(directory: Path, table_format: TableFormat) -> bool:
     log_name, _, pattern = table_format.marker_pattern.partition("/")
     try:
-        has_log_directory = is_directory(directory / log_name)
+        has_log_directory = has_subdirectory(directory, log_name)
     except PermissionError:
         # A mount or a working directory can have ancestors that this user may not search.
         return False
