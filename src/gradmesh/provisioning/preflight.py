@@ -32,6 +32,7 @@ from gradmesh.data.statistics import (
 from gradmesh.errors import InputError, prefix_errors
 from gradmesh.job import Job, check_key_effects, load_job, parse_job
 from gradmesh.layout import ParameterLayout
+from gradmesh.objects import find_object
 from gradmesh.protocol import (
     MEMBERS_PER_ATTACKER,
     Member,
@@ -106,7 +107,8 @@ def check_job(
         statistics_directory: Holds one file from `write_statistics` for each worker. With it, no
             shard and no holdout is read.
         needs_addresses: Whether the workers run on the machines that `sites.addresses` names.
-        may_fork: Read the shards in child processes, on all cores.
+        may_fork: Read local shards in child processes, on all cores. A child would lack the threads
+            of the S3 client, which the listing has started.
         allows_duplicates: The caller reports shards with equal rows itself, and trains nothing.
     """
     job = parse_job(job_path, document := read_toml(job_path))
@@ -127,7 +129,7 @@ def check_job(
         members = assign_addresses(job, members) if needs_addresses else members
         if statistics_directory is not None:
             shards = [read_statistics(path, job.data) for path in paths]
-        elif may_fork:
+        elif may_fork and not any(map(find_object, paths)):
             shards = compute_statistics_in_children(paths, job.data)
         else:
             shards = [compute_statistics(path, job.data) for path in paths]
