@@ -1,15 +1,18 @@
 """Fetches the newest certified checkpoint of a running job, without any work for its learners."""
 
 import time
-from collections import Counter, defaultdict
-from collections.abc import Sequence
+from collections import Counter, defaultdict, deque
+from collections.abc import Iterator, Sequence
+from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
+from itertools import takewhile
 
 from gradmesh.client.cluster import Cluster, create_unreachable_error
 from gradmesh.client.queries import fetch_stripe
 from gradmesh.client.views import select_view
 from gradmesh.errors import GradmeshError
 from gradmesh.protocol import (
+    STRIPE_BYTES,
     Checkpoint,
     CheckpointStatus,
     StripeRequest,
@@ -19,21 +22,23 @@ from gradmesh.protocol import (
 )
 from gradmesh.transport.errors import LinkError
 
-_ATTEMPT_COUNT = 5
+_ATTEMPT_COUNT = 6
 _POLL_SECONDS, _RETRY_SECONDS = 0.2, 1.0
 _MAX_STALL_SECONDS = 20.0
 # A tenth of a site's link. Sending at full speed slowed a job by 13%: journal/continuous-jobs.md.
 _MAX_BYTES_PER_SECOND = 12.5e6
+# A request has its own connection, whose round trips would halve that rate between two sites.
+_OPEN_REQUEST_COUNT = 3
 
 
 def download_checkpoint(cluster: Cluster) -> tuple[Checkpoint, WorkerStatus]:
     """Also return the job's present status. A job that trains is awaited until it has one."""
     failure_counts: Counter[int] = Counter()
-    for _ in range(_ATTEMPT_COUNT):
+    for attempt in range(_ATTEMPT_COUNT):
         checkpoint, indexes, view = _wait_for_checkpoint(cluster)
-        data = _download_stripes(
-            cluster, checkpoint, index := min(indexes, key=failure_counts.__getitem__)
-        )
+        index = min(indexes, key=failure_counts.__getitem__)
+        # On a narrow link, requests that share it can exceed their timeout.
+        data = _download_stripes(cluster, checkpoint, index, 1 if attempt else _OPEN_REQUEST_COUNT)
         if compute_digest(data) == checkpoint.digest:
             return decode_checkpoint(data), view
         failure_counts[index] += 1
@@ -81,18 +86,26 @@ def _list_holders(cluster: Cluster, statuses: Sequence[WorkerStatus]) -> dict[by
     return {digest: indexes for digest, indexes in holders.items() if len(indexes) > false_count}
 
 
-def _download_stripes(cluster: Cluster, checkpoint: CheckpointStatus, index: int) -> memoryview:
-    """Return less than the checkpoint if worker `index` fails."""
+def _download_stripes(
+    cluster: Cluster, checkpoint: CheckpointStatus, index: int, request_count: int
+) -> memoryview:
+    """Keep up to `request_count` requests open. Return fewer bytes if worker `index` fails."""
     data, address = bytearray(), cluster.get_addresses()[index]
-    max_pause_seconds, next_request_at = cluster.job.network.link_timeout_seconds, 0.0
-    with suppress(LinkError):
-        while len(data) < checkpoint.size:
+    link_timeout_seconds = cluster.job.network.link_timeout_seconds
+    pause_seconds = min(STRIPE_BYTES / _MAX_BYTES_PER_SECOND, link_timeout_seconds)
+
+    def iterate_stripes(executor: ThreadPoolExecutor) -> Iterator[bytes]:
+        futures, next_request_at = deque[Future[bytes]](), 0.0
+        for offset in range(0, checkpoint.size, STRIPE_BYTES):
+            while futures and (len(futures) == request_count or futures[0].done()):
+                yield futures.popleft().result()
             time.sleep(max(0.0, next_request_at - time.monotonic()))
-            started_at, request = time.monotonic(), StripeRequest(checkpoint.digest, len(data))
-            if not (stripe := fetch_stripe(cluster.kit, index, address, request)):
-                break
+            next_request_at = time.monotonic() + pause_seconds
+            request = StripeRequest(checkpoint.digest, offset)
+            futures.append(executor.submit(fetch_stripe, cluster.kit, index, address, request))
+        yield from (future.result() for future in futures)
+
+    with suppress(LinkError), ThreadPoolExecutor(request_count) as executor:
+        for stripe in takewhile(bool, iterate_stripes(executor)):
             data += stripe
-            next_request_at = started_at + min(
-                len(stripe) / _MAX_BYTES_PER_SECOND, max_pause_seconds
-            )
     return memoryview(data)

@@ -133,7 +133,7 @@ from gradmesh.protocol.wire.status import (
     WorkerStateName,
     WorkerStatus,
 )
-from gradmesh.protocol.wire.vectors import Vector, find_block_width
+from gradmesh.protocol.wire.vectors import STRIPE_BYTES, Vector, find_block_width
 
 __all__ = [
     "CONTINUOUS_HORIZON_ROUNDS",
@@ -145,6 +145,7 @@ __all__ = [
     "MIN_LARGE_SIZE",
     "ROUNDS_KEY",
     "SIGNATURE_SIZE",
+    "STRIPE_BYTES",
     "TERMS_PER_VERSION",
     "TICKS_PER_TIMEOUT",
     "Amendment",
