@@ -1,11 +1,9 @@
 # Faults of data identity that stay open
 
-A review of the manual's limits listed these. I reasoned about each fix below, and built none.
+A review of the manual's limits listed these. I reasoned about each fix below, and built none. [Partial copies](partial-copies-of-shards.md) and [versions](versions-in-different-files.md) have their own entries.
 
 | Fault | Fix that I considered | Why not |
 |---|---|---|
-| A shard with only some rows of another is accepted | A sketch of row hashes in the statistics | It lets the operator confirm guessed rows. Without an identifier, a copied row equals a recurring one, and sites that number their own rows share identifiers |
-| The keys `1.1` and `1.10` of different shards merge | Put the spellings into the statistics | They would reveal rare keys, and a float column has lost its zeros anyway. Within a shard, see [versions-in-different-files.md](versions-in-different-files.md) |
 | An almost empty window is trained on | Keep the previous window | After a real gap, that trains on rows outside the window. The worker reports it, and `status` fails |
 | A changed batch size gives no exact epochs | Give the sampler the new size | Its position would jump, so every worker with segments would stop to load one. The present sample has no bias |
 | `train` does not compare the files of a shard with a time column, or of over 32 GiB | Compare sizes and times | Late labels and expiry change them on purpose. The worker's own check of the shard's identity applies, as in a deployment |

@@ -11,7 +11,7 @@ Two shards then pull one weight apart for ever, which is what an attack on a wor
 
 **Fix.** The statistics show such buckets. One in which a shard has at least a fifth of the weight counts up to three times in its `gradient_scale`. Nobody was then clipped in that job, or named in one with 500 rows and rarer positives.
 
-**Open.** With 8,000 rows, `l2 = 1e-6` and keys whose log odds differ by about 1, the median is only noise, and 29 of 900 were still named, from 0.57. An allowance for that would be as large as a hotspot's, for half of the workers.
-The cure is an encoding in which a shard's frequent keys do not collide.
+**Not enough.** With 8,000 rows, `l2 = 1e-6` and keys whose log odds differ by about 1, the median is only noise, and 29 of 900 were still named, from 0.57. An allowance for that would be as large as a hotspot's, for half of the workers.
+The cure is an encoding in which a shard's frequent keys [do not collide](colliding-keys.md).
 
 **Test:** `test_shards_whose_private_keys_have_one_bucket_get_a_wider_limit`, and the expected failure beside it.

@@ -9,3 +9,9 @@ The statistics now refuse a shard that has such a file and two spellings of one 
 Hashed columns, different shards, and files that arrive during the job are not compared. The encoding is unchanged.
 
 Test: `test_versions_of_different_files_are_refused_if_their_zeros_count`.
+
+## Different shards
+
+I built the same rule for shards, with each key's number of decimals in the statistics, and removed it. It failed `test_equal_values_encode_equally`, rightly:
+a database's numbers without a fixed scale have `0.0004810` beside `0.9856`, and another site exports that key from a float. So such a file is no proof that its zeros count.
+The expected failure has `1.1` and `1.10` in two files, and `test_other_spellings_of_a_key_are_equal` requires those to be one key. Only a declaration in the job could tell them apart.

@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from benchmarks.accuracy import long_task_data
 from benchmarks.attacks.unusual_shards import UNUSUAL_TASKS, write_unusual_task
 from gradmesh.data.batch import Batch
+from gradmesh.data.heavy_rows import RowCopies
 from gradmesh.data.reader import read_all
 from gradmesh.data.statistics import compute_statistics
 from gradmesh.data.transactions import TransactionModel
@@ -72,15 +73,28 @@ class RowSampler:
         self._get_order = lru_cache(2)(
             lambda epoch: np.random.default_rng([*seed, epoch]).permutation(self.row_count)
         )
+        self._get_copies = lru_cache(2)(
+            lambda epoch: RowCopies(
+                rows.weights[self._get_order(epoch)] if epoch else rows.weights, batch_size
+            )
+        )
 
     def read_batch(self, step_index):
         positions = np.arange(self._batch_size) + step_index * self._batch_size
         epoch, indexes = int(positions[0] // self.row_count), positions % self.row_count
+        factors = None
+        if self._rows.weights is not None:
+            start = int(indexes[0])
+            stop = min(start + self._batch_size, self.row_count)
+            first, first_counts = self._get_copies(epoch).list_rows(start, stop)
+            rest, counts = self._get_copies(epoch).list_rows(0, start + self._batch_size - stop)
+            indexes, counts = np.append(first, rest), np.append(first_counts, counts)
+            factors = (len(indexes) / self._batch_size / counts).astype(np.float32)
         # Generated rows are independent, so the first epoch needs no shuffle.
         indexes = self._get_order(epoch)[indexes] if epoch else indexes
         fields = (getattr(self._rows, name).take(indexes, axis=0) for name in FIELD_NAMES)
         fraction = self._withheld_fraction
-        weights = None if self._rows.weights is None else self._rows.weights[indexes]
+        weights = None if factors is None else factors * self._rows.weights[indexes]
         is_withheld = indexes % round(1 / fraction) == 0 if fraction else None
         return Batch(*fields, is_withheld, weights=weights)
 

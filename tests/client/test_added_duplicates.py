@@ -1,12 +1,19 @@
 import gzip
 import shutil
+from contextlib import nullcontext
+from functools import partial
 
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
+from pyarrow.csv import write_csv
 
 from gradmesh.client.members import add_member
 from gradmesh.client.run_directory import RunDirectory
 from gradmesh.errors import InputError
 from gradmesh.launcher.run_setup import open_run
+from gradmesh.provisioning.preflight import check_job
 from gradmesh.provisioning.provision import provision_job
 
 
@@ -81,7 +88,36 @@ def test_a_part_of_a_members_directory_is_refused(workspace, name):
         add_member(run.path, data_path=workspace.path / name)
 
 
-@pytest.mark.xfail(strict=True, reason="no digest identifies single rows")
+@pytest.mark.parametrize(
+    ("rows", "is_refused"),
+    [(range(5000, 7000), True), (range(2000, 30_000), True), (range(9000, 12_000), False)],
+    ids=["part", "superset", "third"],
+)
+def test_a_shard_that_has_mostly_rows_of_another_is_refused(workspace, rows, is_refused):
+    values = np.random.default_rng(0).normal(size=(2, 30_000))
+    table = pa.table({"x": values[0], "y": values[1], "label": values[0] > values[1]})
+    pq.write_table(table[:10_000], "shard-0.parquet")
+    job_path = workspace.write_file("job.toml", '[data]\nshards = "shard-*"')
+    with open_run(job_path, run := RunDirectory(workspace.path / "run")):
+        write_csv(table.take(np.array(rows[::-1])), path := workspace.path / "shard-1.csv")
+
+    for run_command in (
+        partial(check_job, job_path),
+        partial(add_member, run.path, data_path=path),
+    ):
+        with pytest.raises(InputError, match="most rows") if is_refused else nullcontext():
+            run_command()
+
+
+def test_shards_whose_rows_recur_by_chance_are_accepted(workspace):
+    for index in range(2):
+        rows = np.flatnonzero(np.random.default_rng(index).random(8000) < 0.9)
+        columns = {"x": rows % 20, "y": rows // 20 % 20, "z": rows // 400, "label": rows % 7 == 0}
+        pq.write_table(pa.table(columns), f"shard-{index}.parquet")
+    assert len(check_job(workspace.write_file("job.toml", 'data.shards = "shard-*"')).shards) == 2
+
+
+@pytest.mark.xfail(strict=True, reason="such rows can also be separate events")
 def test_a_file_with_some_rows_of_a_member_is_refused(workspace):
     with open_run(workspace.create_weight_job([4]), run := RunDirectory(workspace.path / "run")):
         workspace.write_unit_shard("part.csv", 0, 1)

@@ -56,3 +56,18 @@ def test_a_column_with_many_keys_reports_only_residues(tmp_path):
     counts = shard.columns["merchant"].key_counts
     assert not counts.by_digest
     assert len(counts.by_residue) == 256 and max(counts.by_residue) < 2**20
+
+
+def test_frequent_keys_of_shards_with_few_keys_do_not_share_buckets(tmp_path):
+    def write_keys(name, first_key, key_count):
+        keys = [f"k{first_key + index % key_count}" for index in range(25 * key_count)]
+        labels = np.arange(len(keys)) % 2
+        pq.write_table(pa.table({"key": keys, "label": labels}), path := tmp_path / name)
+        return path
+
+    config = DataConfig(shards="*")
+    paths = [write_keys(f"{index}.parquet", 20 * index, 20) for index in range(20)]
+    encoding = merge_statistics([compute_statistics(path, config) for path in paths], config)
+    known = np.unique([read_all(path, encoding).categorical for path in paths])
+    new = np.unique(read_all(write_keys("new.parquet", 400, 100), encoding).categorical)
+    assert len(known) == 400 and len(new) > 90 and not np.isin(new, known).any()

@@ -77,6 +77,28 @@ def test_weights_stay_with_their_rows_and_average_one(tmp_path, memory_bytes):
     np.testing.assert_allclose(batch.weights, batch.numeric[:, 0] % 3, rtol=0.02)
 
 
+@pytest.mark.parametrize("memory_bytes", [1 << 20, 32_000])
+def test_an_epoch_has_each_heavy_row_in_many_minibatches_with_its_weight(tmp_path, memory_bytes):
+    rows = np.arange(7000)
+    weights = np.random.default_rng(0).lognormal(0, 2.5, len(rows))
+    table = pa.table({"x": rows, "label": rows % 2, "weight": weights})
+    pq.write_table(table, path := tmp_path / "a.parquet")
+    options = {"memory_bytes": memory_bytes, "roles": RowRoles(RowIdentity(), 0.1)}
+    sampler = ShardSampler(path, ENCODING, 70, 0, config=CONFIG, mean_weight=1.0, **options)
+    with closing(sampler):
+        batches = list(map(sampler.read_batch, range(100, 200)))
+        validation = ShardSplit(sampler, len(rows)).validation_rows
+    sums = [
+        np.bincount(np.int64(b.numeric[:, 0]), b.weights / len(b.labels), 7000) for b in batches
+    ]
+    np.testing.assert_allclose(70 * np.sum(sums, axis=0), weights, rtol=1e-5)
+    assert 70 * np.max(sums) < weights.max() / 5
+    assert sum(len(batch.labels) for batch in batches) < 1.125 * len(rows)
+    indexes = np.int64(validation.numeric[:, 0])
+    assert len(set(indexes)) == len(indexes) == pytest.approx(700, abs=4)
+    np.testing.assert_allclose(validation.weights, weights[indexes], rtol=1e-5)
+
+
 @pytest.mark.parametrize(
     ("weight", "message"),
     [("-1", "data row 2"), ("", "data row 2"), ("inf", "data row 2"), ("0", "0 in every row")],

@@ -11,12 +11,16 @@ import numpy as np
 from gradmesh.client.cluster import Cluster
 from gradmesh.client.present_shards import PresentShard
 from gradmesh.client.run_directory import RunDirectory
+from gradmesh.data.memo import Memo
 from gradmesh.data.merged_statistics import CLIP_LIMIT
 from gradmesh.data.reader import encode_file
+from gradmesh.data.row_identity import sample_rows
+from gradmesh.data.row_sketches import RowSketch, find_contained_shards
 from gradmesh.data.shard_fingerprint import compute_shard_fingerprint, find_digests
 from gradmesh.data.shard_id import TABLE_ID_PREFIX
 from gradmesh.data.shards import find_shared_path, list_data_files
-from gradmesh.data.statistics import ShardStatistics
+from gradmesh.data.statistics import ShardStatistics, list_column_kinds
+from gradmesh.data.time_window import select_window_rows
 from gradmesh.errors import InputError
 from gradmesh.paths import path_exists
 from gradmesh.provisioning.shard_identity import compute_row_digest, compute_shard_statistics
@@ -117,6 +121,24 @@ def check_shard_is_unused(
                 f"or remove worker {index} first. If these files have moved out of its shard, "
                 "first sign the remainder with `gradmesh members update`. If only the directories' "
                 f"IDs are equal, start worker {index} first"
+            )
+
+
+def check_row_sketches(
+    cluster: Cluster, shard: ShardStatistics, others: Mapping[int, PresentShard]
+) -> None:
+    """Compare the first rows of `shard` with those of the members on this machine."""
+    config, paths = cluster.job.data, {i: other.path for i, other in others.items() if other.path}
+    for index, path in paths.items() if shard.sample.sketch else ():
+        sketch: RowSketch = ()
+        # That member reports its own invalid files.
+        with suppress(InputError):
+            sources = select_window_rows(list_data_files(path), config, Memo()).sources
+            sketch = sample_rows(sources, config, list_column_kinds(shard.columns)).sketch
+        if any(find_contained_shards(dict(enumerate([sketch, shard.sample.sketch])))):
+            raise InputError(
+                f"most rows of {shard.path} are in the shard of worker {index}, or the reverse, so "
+                f"these would have twice their weight; name another shard, or remove worker {index}"
             )
 
 

@@ -21,6 +21,7 @@ from gradmesh.client.descriptions import describe_lost_defense, describe_workers
 from gradmesh.client.member_shards import (
     UNKNOWN_SHARD,
     check_objective_weight,
+    check_row_sketches,
     check_rows_are_new,
     check_shard_is_unused,
     describe_shard,
@@ -127,6 +128,7 @@ def _check_shard_is_new(
     check_rows_are_new(cluster, index, shard)
     others = describe_present_shards(cluster, cluster.membership.members.keys() - {index})
     check_shard_is_unused(cluster, shard, data_path, others)
+    check_row_sketches(cluster, shard, others)
     return others
 
 

@@ -13,6 +13,8 @@ from gradmesh.data.encoding import CategoricalFeature, EncodingVersion
 _CANDIDATE_COUNT = 4 * keys.SKETCH_SIZE
 # The manifest lists no bucket below this frequency.
 MIN_FREQUENCY = 1 / 1024
+# A key with this fraction of a shard's rows, and this many, has a visible effect on its gradient.
+_MIN_FREQUENT_FRACTION, _MIN_FREQUENT_ROW_COUNT = 0.01, 20
 
 
 class KeyCounts(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -53,6 +55,16 @@ class KeyCounter:
         digests = keys.compute_digests(self._hashes).astype(np.uint64)
         by_digest = summarize_by(digests) if len(digests) < keys.SKETCH_SIZE else {}
         return KeyCounts(modulus, summarize_by(self._hashes % np.uint64(modulus)), by_digest)
+
+
+def has_frequent_collision(shards: Sequence[KeyCounts], bucket_count: int) -> bool:
+    """Return whether two keys that are each frequent in a shard would have one hashed bucket."""
+    residues: set[int] = set()
+    for counts in shards:
+        row_count = sum(counts.by_residue.values())
+        min_count = max(_MIN_FREQUENT_FRACTION * row_count, _MIN_FREQUENT_ROW_COUNT)
+        residues.update(key for key, count in counts.by_residue.items() if count >= min_count)
+    return len({residue % bucket_count for residue in residues}) < len(residues)
 
 
 def list_bucket_counts(

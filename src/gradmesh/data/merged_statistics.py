@@ -30,7 +30,7 @@ from gradmesh.data.encoding import (
     NumericFeature,
     TimestampFeature,
 )
-from gradmesh.data.frequencies import estimate_frequencies
+from gradmesh.data.frequencies import estimate_frequencies, has_frequent_collision
 from gradmesh.data.profiling import ColumnKind, ColumnStatistics
 from gradmesh.data.row_identity import choose_identity, find_named_identifiers
 from gradmesh.data.statistics import ShardStatistics, build_schema_error
@@ -76,7 +76,7 @@ def merge_statistics(statistics: Sequence[ShardStatistics], config: DataConfig) 
         elif kind == "categorical":
             sketch = keys.merge_sketches([column.key_sketch for column in columns], version)
             if name in roles or not _is_row_identifier(name, shards, sketch):
-                categorical.append(_allocate_buckets(name, sketch, config))
+                categorical.append(_allocate_buckets(name, columns, sketch, config))
     encoding = FeatureEncoding(
         format_version=version,
         label=config.label,
@@ -320,7 +320,9 @@ def _merge_kinds(name: str, shards: Sequence[ShardStatistics], config: DataConfi
     return "numeric" if kind == "boolean" else kind
 
 
-def _allocate_buckets(name: str, sketch: tuple[int, ...], config: DataConfig) -> CategoricalFeature:
+def _allocate_buckets(
+    name: str, columns: Sequence[ColumnStatistics], sketch: tuple[int, ...], config: DataConfig
+) -> CategoricalFeature:
     key_count, max_bucket_count = keys.estimate_key_count(sketch), config.bucket_limit
     if config.max_bucket_count is None and key_count > max_bucket_count:
         raise InputError(
@@ -338,4 +340,10 @@ def _allocate_buckets(name: str, sketch: tuple[int, ...], config: DataConfig) ->
     divisors = [d for d in range(1, math.isqrt(max_bucket_count) + 1) if max_bucket_count % d == 0]
     divisors += [max_bucket_count // divisor for divisor in divisors]
     bucket_count = min((d for d in divisors if d >= min_count), default=max_bucket_count)
+    # Two shards would pull such a bucket apart, as an attacker does. journal/colliding-keys.md
+    if all(len(column.key_sketch) < keys.SKETCH_SIZE for column in columns):
+        digests = tuple(sorted({digest for column in columns for digest in column.key_sketch}))
+        is_needed = has_frequent_collision([item.key_counts for item in columns], bucket_count)
+        if is_needed and len(digests) + bucket_count <= max_bucket_count:
+            return create_feature(bucket_count=len(digests) + bucket_count, key_digests=digests)
     return create_feature(bucket_count=bucket_count)

@@ -65,9 +65,13 @@ def unpack_rows(
     return Batch(numeric, categorical, labels, is_withheld, weights=weights)
 
 
+def unpack_weights(rows: Rows) -> NDArray[np.float32]:
+    return np.abs((rows[:, -1] & ~1).view(np.float32))
+
+
 def compute_mean_weight(rows: Rows) -> float:
     """Return 1 unless some of `rows` have a weight."""
-    total = np.abs((rows[:, -1] & ~1).view(np.float32)).sum(dtype=np.float64)
+    total = unpack_weights(rows).sum(dtype=np.float64)
     return float(total / len(rows)) if total else 1.0
 
 

@@ -16,6 +16,7 @@ from gradmesh.data.config import DataConfig, RowIdentity, normalize_name
 from gradmesh.data.encoding import ENCODING_VERSION, EncodingVersion, FeatureEncoding
 from gradmesh.data.key_text import normalize_keys
 from gradmesh.data.profiling import ColumnKind
+from gradmesh.data.row_sketches import RowSketch, create_row_sketch
 from gradmesh.data.sources import Source
 from gradmesh.data.time_window import read_source_chunks
 from gradmesh.errors import InputError, ReadError
@@ -31,6 +32,8 @@ _MIN_IDENTIFIED_FRACTION = 0.98
 _MIN_TIMESTAMP_FRACTION = 0.5
 # Fewer equal rows than this part of a shard hardly change a validation loss.
 _MIN_EQUAL_FRACTION = 0.05
+# Rows do not recur by chance if this many columns have this many values in their first rows.
+_MIN_VARIED_COLUMN_COUNT, _MIN_VARIED_VALUE_COUNT, _VARIED_ROW_COUNT = 2, 100, 200
 # A correction of the row changes such a timestamp.
 _UPDATE_TIME_NAME = re.compile("updat|modif|changed|edited")
 
@@ -42,12 +45,14 @@ class RowSample(Struct, frozen=True, omit_defaults=True):
         equal_fraction: The part of the rows that equal an earlier one.
         identifying_columns: Those in which rows have equal values only if they are equal.
         has_time_of_day: Whether any timestamp is more than a date.
+        sketch: Empty if separate events can have equal rows.
     """
 
     equal_fraction: float = 0.0
     distinct_row_count: int = 0
     identifying_columns: tuple[str, ...] = ()
     has_time_of_day: bool = False
+    sketch: RowSketch = ()
 
     @property
     def has_equal_rows(self) -> bool:
@@ -148,7 +153,7 @@ def _sample_columns(
     chunks: Iterator[dict[str, Column]], kinds: Mapping[str, ColumnKind]
 ) -> RowSample:
     row_hashes, column_hashes = list[Hashes](), defaultdict[str, list[Hashes]](list)
-    row_count, has_time_of_day = 0, False
+    row_count, varied_count, has_time_of_day = 0, 0, False
     for chunk in chunks:
         size = min(len(next(iter(chunk.values())).values), _SAMPLE_ROW_COUNT - row_count)
         row_hashes.append(np.zeros(size, np.uint64))
@@ -156,6 +161,10 @@ def _sample_columns(
             column = replace(chunk[name], values=chunk[name].values[:size])
             hashes = hash_values(column, kind := kinds.get(name, "categorical"))
             row_hashes[-1] = mix_integers(row_hashes[-1] + hashes)
+            if not row_count:
+                varied_count += (
+                    len(np.unique(hashes[:_VARIED_ROW_COUNT])) >= _MIN_VARIED_VALUE_COUNT
+                )
             if kind == "timestamp":
                 has_time_of_day |= bool((values.parse_timestamps(column) % 86_400 > 0).any())
             if kind == "timestamp" or name not in kinds or is_identifier_name(name):
@@ -171,7 +180,10 @@ def _sample_columns(
         if _count_distinct(parts) / distinct_count
         >= (_MIN_TIMESTAMP_FRACTION if kinds.get(name) == "timestamp" else _MIN_IDENTIFIED_FRACTION)
     )
-    return RowSample(1 - distinct_count / row_count, distinct_count, tuple(names), has_time_of_day)
+    equal_fraction = 1 - distinct_count / row_count
+    has_sketch = varied_count >= _MIN_VARIED_COLUMN_COUNT and equal_fraction < _MIN_EQUAL_FRACTION
+    sketch = create_row_sketch(np.concatenate(row_hashes)) if has_sketch else ()
+    return RowSample(equal_fraction, distinct_count, tuple(names), has_time_of_day, sketch)
 
 
 def _count_distinct(parts: Sequence[Hashes]) -> int:

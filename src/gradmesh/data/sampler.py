@@ -32,6 +32,7 @@ from gradmesh.data.children import run_in_children
 from gradmesh.data.config import DataConfig, RowIdentity
 from gradmesh.data.data_file import DataFile
 from gradmesh.data.encoding import FeatureEncoding
+from gradmesh.data.heavy_rows import RowCopies
 from gradmesh.data.memo import Memo
 from gradmesh.data.prefetch import Prefetcher
 from gradmesh.data.read_ahead import map_ahead
@@ -45,6 +46,7 @@ from gradmesh.data.row_cache import (
     compute_mean_weight,
     pack_rows,
     unpack_rows,
+    unpack_weights,
 )
 from gradmesh.data.row_roles import RowRoles
 from gradmesh.data.segments import SegmentPartition, StratifiedPartition, Stripes, plan_segments
@@ -72,10 +74,7 @@ class _Window(NamedTuple):
     rows: Rows
     order: NDArray[np.int64]
     mean_weight: float | None
-
-    def get_indexes(self, position: int, stop: int) -> NDArray[np.int64]:
-        start = self.positions.start
-        return self.order[position - start : stop - start]
+    copies: RowCopies | None
 
 
 class ShardSampler:
@@ -141,8 +140,11 @@ class ShardSampler:
             self._cancellation.clear()
             self._load_shard(config, self, may_fork=False)
 
-    def read_batch(self, step_index: int) -> Batch:
-        """Return the minibatch for `step_index`: the whole shard if it has too few rows."""
+    def read_batch(self, step_index: int, *, splits_rows: bool = True) -> Batch:
+        """Return the minibatch for `step_index`: the whole shard if it has too few rows.
+
+        With `splits_rows`, it also has copies of heavy rows, which share their weights.
+        """
         if self.row_count <= self._batch_size and isinstance(rows := self._all_rows, np.ndarray):
             return self._unpack_rows(rows, mean_weight=self._get_mean_weight(rows))
         position = step_index * self._batch_size
@@ -150,12 +152,22 @@ class ShardSampler:
         parts = []
         while position < stop:
             window = self._windows.get_part(position)
-            indexes = window.get_indexes(position, stop)
+            start = position - window.positions.start
+            position = min(stop, window.positions.stop)
+            selection: slice | NDArray[np.int64] = slice(start, position - window.positions.start)
+            if copies := splits_rows and window.copies:
+                selection, copy_counts = copies.list_rows(start, position - window.positions.start)
+            order = window.order[selection]
             parts.append(
-                self._unpack_rows(window.rows, order=indexes, mean_weight=window.mean_weight)
+                self._unpack_rows(window.rows, order=order, mean_weight=window.mean_weight)
             )
-            position += len(indexes)
-        return parts[0] if len(parts) == 1 else concatenate_batches(parts)
+            if copies and (weights := parts[-1].weights) is not None:
+                weights /= copy_counts
+        batch = parts[0] if len(parts) == 1 else concatenate_batches(parts)
+        if (weights := batch.weights) is not None:
+            # A trainer takes the mean over the rows.
+            weights *= len(weights) / self._batch_size
+        return batch
 
     def find_sample_step(self, row_count: int) -> int:
         """Return a step from which `row_count` rows are distinct. A loaded segment is preferred."""
@@ -264,9 +276,9 @@ class ShardSampler:
             index, positions = _locate_part(sizes, positions.start, position)
             rows = rows.read_blocks(partition.get_items(index))
         generator = create_generator(self._seed, _ROW_STREAM, positions.start)
-        return _Window(
-            positions, rows, generator.permutation(len(positions)), self._get_mean_weight(rows)
-        )
+        order, mean_weight = generator.permutation(len(positions)), self._get_mean_weight(rows)
+        copies = RowCopies(unpack_weights(rows)[order], self._batch_size) if mean_weight else None
+        return _Window(positions, rows, order, mean_weight, copies)
 
     def _get_mean_weight(self, rows: Rows) -> float | None:
         """`rows` are all of the shard's, or a sample of them."""

@@ -3,7 +3,7 @@
 import logging
 import math
 import os
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from functools import partial
 from pathlib import Path
 
@@ -17,7 +17,7 @@ from gradmesh.data.data_file import DataFile
 from gradmesh.data.encoding import ENCODING_VERSION, EncodingVersion
 from gradmesh.data.key_text import normalize_keys
 from gradmesh.data.memo import Memo
-from gradmesh.data.profiling import ColumnProfiler, ColumnStatistics
+from gradmesh.data.profiling import ColumnKind, ColumnProfiler, ColumnStatistics
 from gradmesh.data.row_identity import RowSample, sample_rows
 from gradmesh.data.shard_fingerprint import ShardFingerprint, compute_shard_fingerprint
 from gradmesh.data.shard_id import ShardLocation, locate_shard
@@ -171,7 +171,6 @@ def compute_statistics(
         name: profilers[name].build_statistics(f"{path}: column {name!r}", config.bucket_limit)
         for name in sorted(profilers)
     }
-    kinds = {name: column.kind for name, column in columns.items() if column.kind != "empty"}
     return ShardStatistics(
         path=str(path),
         row_count=round(scale * row_count),
@@ -180,10 +179,14 @@ def compute_statistics(
         label_weights=LabelWeights(sums, squared_sums, max_weight) if any(sums) else None,
         sampled_row_count=row_count if scale > 1 else None,
         columns=columns,
-        sample=sample_rows(sources, config, kinds),
+        sample=sample_rows(sources, config, list_column_kinds(columns)),
         fingerprint=compute_shard_fingerprint(list(files_with_rows.values())),
         location=locate_shard(path),
     )
+
+
+def list_column_kinds(columns: Mapping[str, ColumnStatistics]) -> dict[str, ColumnKind]:
+    return {name: column.kind for name, column in columns.items() if column.kind != "empty"}
 
 
 def compute_statistics_in_children(

@@ -3,6 +3,7 @@
 import itertools
 from collections.abc import Iterator
 from contextlib import suppress
+from functools import partial
 from typing import Any, Protocol, runtime_checkable
 
 import numpy as np
@@ -159,9 +160,11 @@ class ShardSplit:
 def iterate_first_rows(source: CountedSource, max_row_count: int) -> Iterator[Batch]:
     """Yield up to `max_row_count` distinct shuffled rows, in at least one batch."""
     remaining_count = min(source.row_count, max_row_count)
-    start = source.find_sample_step(remaining_count) if isinstance(source, ShardSampler) else 0
-    for step_index in itertools.count(start):
-        batch = source.read_batch(step_index)
+    start, read_batch = 0, source.read_batch
+    if isinstance(source, ShardSampler):
+        start = source.find_sample_step(remaining_count)
+        read_batch = partial(source.read_batch, splits_rows=False)
+    for batch in map(read_batch, itertools.count(start)):
         if len(batch.labels) >= remaining_count:
             yield slice_batch(batch, slice(remaining_count))
             return

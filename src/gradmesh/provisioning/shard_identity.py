@@ -17,6 +17,7 @@ from gradmesh.data.config import DataConfig
 from gradmesh.data.files import translate_read_errors
 from gradmesh.data.growing_shard import EventWriter, has_trained_file
 from gradmesh.data.profiling import ColumnStatistics
+from gradmesh.data.row_sketches import find_contained_shards
 from gradmesh.data.shard_fingerprint import (
     FileDigest,
     ShardFingerprint,
@@ -62,7 +63,7 @@ class ShardRecord(Struct, frozen=True):
 
 
 def describe_duplicate_shards(shards: Sequence[ShardStatistics]) -> Iterator[str]:
-    """Name each shard that has the rows of an earlier one, in any format and order."""
+    """Name each shard that has the rows of another, or mostly those, in any format and order."""
     first_indices: dict[str, int] = {}
     for index, shard in enumerate(shards):
         first_index = first_indices.setdefault(compute_row_digest(shard), index)
@@ -72,6 +73,13 @@ def describe_duplicate_shards(shards: Sequence[ShardStatistics]) -> Iterator[str
                 f"{shards[first_index].path} and {shard.path}, so these would have twice their "
                 "weight; give each worker its own shard"
             )
+    sketches = {index: shards[index].sample.sketch for index in first_indices.values()}
+    for first_index, index in find_contained_shards(sketches):
+        yield (
+            f"most rows of one of {shards[first_index].path} and {shards[index].path} are in the "
+            f"other, so these would have twice their weight; give the workers {first_index} and "
+            f"{index} their own rows"
+        )
 
 
 def check_own_shard(

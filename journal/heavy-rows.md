@@ -1,0 +1,32 @@
+# The clip removed the heaviest frauds
+
+**Found by** an independent test of the defence. With log-normal row weights of sigma 2.5, the predicted rate was 5% to 15% low, and nobody was named.
+
+**Cause.** A row with 3,400 times the mean weight is in one push of a hundred. The clip kept about 0.35 of that push, which lowered its worker's applied weight by under 1%, and removed most of that worker's frauds.
+
+## Options
+
+| Option | Result |
+|---|---|
+| A larger allowance for one row | [Tried before](ceilings-of-the-clip.md). An attacker gets it in every round, and cost 1.39 C |
+| Weigh each clip factor by the length of its push | Would name the worker, and leave the model wrong. Not built |
+| The worker carries the excess into its next rounds | State that a restart loses, and a short job ends before it is sent. Not built |
+| **The sampler divides the row among the minibatches of its window** | Chosen. It is a function of the step, and each epoch has every row with exactly its weight |
+
+I first doubted that this would help, because the clip's average already spans a term of 60 rounds, and an epoch had 98. But the limit is for the average so far, so a row early in a term met a small one.
+
+Simulated runs of `benchmarks.attacks` on `amounts`, one each. The rate is relative to the undefended job with the same sampler.
+
+| Model and seed | Predicted rate before | Lowest weight | After | Lowest weight |
+|---|---|---|---|---|
+| Logistic, 21 | -14.9% | 0.992 | 0.0% | 1.000 |
+| Logistic, 52 | -7.5% | 0.989 | 0.0% | 1.000 |
+| MLP, 21 | -12.0% | 0.994 | 0.0% | 1.000 |
+
+## Cost and limits
+
+A weighted shard's minibatches have up to an eighth more rows. Weights below 8 times the mean, as those of sampled negatives, add none.
+The model now fits the heavy rows, as the objective says. On seed 21, one row is a tenth of the job's positive weight, and the loss on unweighted held-out rows is 3% above that of the clipped job.
+Your own loop has its own loader, so it keeps the allowance for one row, and the bias beyond that. `check` lists those shards.
+
+Tests: `test_an_epoch_has_each_heavy_row_in_many_minibatches_with_its_weight` and `test_heavy_tailed_weights_keep_the_predicted_rate`.

@@ -1,0 +1,41 @@
+"""Finds a shard that has mostly rows of another, from the smallest digests of their first rows.
+
+journal/partial-copies-of-shards.md
+"""
+
+from bisect import bisect_right
+from collections import Counter, defaultdict
+from collections.abc import Iterator, Mapping
+from itertools import chain
+
+import numpy as np
+from numpy.typing import NDArray
+
+RowSketch = tuple[int, ...]
+
+_SKETCH_SIZE = 256
+# Sketches leave their site. So many rows have each digest that it does not identify one.
+_DIGEST_BITS = 32
+_MIN_COMMON_COUNT = 8
+
+
+def create_row_sketch(row_hashes: NDArray[np.uint64]) -> RowSketch:
+    smallest = np.sort(row_hashes)[:_SKETCH_SIZE] >> np.uint64(64 - _DIGEST_BITS)
+    return tuple(np.unique(smallest).tolist())
+
+
+def find_contained_shards(sketches: Mapping[int, RowSketch]) -> Iterator[tuple[int, int]]:
+    """Yield two indexes, in their order, if over half of the rows of either are in the other."""
+    owners: defaultdict[int, list[int]] = defaultdict(list)
+    for index, sketch in sketches.items():
+        counts = Counter(chain.from_iterable(owners[digest] for digest in sketch))
+        for other_index, count in counts.items():
+            pair = sketch, sketches[other_index]
+            # Both sketches have all of their shards' digests up to this one.
+            max_digest = min(item[-1] for item in pair)
+            sample_size = min(bisect_right(item, max_digest) for item in pair)
+            if count >= _MIN_COMMON_COUNT and 2 * count > sample_size:
+                yield other_index, index
+                break
+        for digest in sketch:
+            owners[digest].append(index)
