@@ -8,6 +8,7 @@ sender, which retains it. So a copy is only an optimization, and needs no trust.
 import math
 from collections.abc import Callable, Hashable, Iterator
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -33,6 +34,12 @@ class _HeldMessage:
     request_at: float
 
 
+class _Selection(NamedTuple):
+    head: EntryId
+    selected: tuple[int, ...]
+    request_at: float
+
+
 @dataclass(slots=True)
 class _Peer:
     """What one link has sent, and what it may request.
@@ -42,6 +49,7 @@ class _Peer:
         retained: The vectors of the detached message in each slot.
         sent_digests: Those of the copies that have a slot.
         is_overdue: Whether an announced copy has timed out, and none has arrived since.
+        closing: The inputs with which it has closed its latest round, as the leader.
     """
 
     held: dict[Hashable, _HeldMessage] = field(default_factory=dict)
@@ -50,6 +58,16 @@ class _Peer:
     retained: dict[Hashable, dict[bytes, Vector]] = field(default_factory=dict)
     sent_digests: dict[bytes, int] = field(default_factory=dict)
     is_overdue: bool = False
+    closing: _Selection | None = None
+
+    def iterate_required_messages(self) -> Iterator[tuple[_HeldMessage, float]]:
+        """Yield each with its `request_at`. An input is required once the leader selects it."""
+        closing = self.closing
+        for slot, item in self.held.items():
+            if isinstance(item.message, Entries):
+                yield item, item.request_at
+            elif closing and closing.head == item.head and slot in closing.selected:
+                yield item, max(item.request_at, closing.request_at)
 
 
 class VectorExchange:
@@ -77,6 +95,7 @@ class VectorExchange:
         self._own = {key: copy for key, copy in self._own.items() if copy.index >= head.index}
         for link, peer in list(self._peers.items()):
             peer.held = {key: item for key, item in peer.held.items() if item.head >= head}
+            peer.closing = peer.closing if peer.closing and peer.closing.head >= head else None
             peer.copies = {k: copy for k, copy in peer.copies.items() if copy.index >= head.index}
             for slot in list(peer.retained):
                 if slot != "entries" or link not in self._links.live_links:
@@ -172,6 +191,10 @@ class VectorExchange:
         digests: list[bytes] = []
         if isinstance(message, ProposalInput):
             slot, head = message.ordinal, message.head
+            if message.selected:
+                peer = self._get_peer(link)
+                if not (peer.closing and peer.closing.head > head):
+                    peer.closing = _Selection(head, message.selected, request_at)
         elif isinstance(message, Entries) and len(message.entries) == 1:
             slot, head = -1, message.entries[0].header.parent
         else:
@@ -204,16 +227,16 @@ class VectorExchange:
         announced.update(self._own)
         for link, peer in self._peers.items():
             missing: dict[bytes, None] = {}
-            for item in peer.held.values():
+            for item, request_at in peer.iterate_required_messages():
                 for digest in (key for key in item.digests if key not in vectors):
                     if self.stripes.is_fetching(link, digest):
                         continue
-                    if now >= item.request_at or digest not in announced:
+                    if now >= request_at or digest not in announced:
                         missing[digest] = None
                         for sender in senders:
                             sender.is_overdue |= digest in sender.copies
                     else:
-                        self._request_at = min(self._request_at, item.request_at)
+                        self._request_at = min(self._request_at, request_at)
             if peer.missing != tuple(missing):
                 peer.missing = tuple(missing)
                 self._links.mark_due([link])

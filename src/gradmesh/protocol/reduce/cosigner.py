@@ -1,6 +1,6 @@
 """A co-signer computes the leader's entry again from its inputs, and signs it if they are equal.
 
-The inputs leave when the round closes, so it computes at the same time as the leader.
+It verifies each input as that arrives, and computes at the same time as the leader.
 """
 
 from dataclasses import dataclass
@@ -54,8 +54,12 @@ class Cosigner:
         self._link = self._reply_link = links.get_link(context.roster.get_leader(context.term))
         self._inherited_mask = context.present_mask
         self._proposal: Proposal | None = None
-        self._inputs: dict[int, ProposalInput] = {}
+        self._inputs: dict[int, Push] = {}
         self._input_head = EntryId()
+        self._closing_input: ProposalInput | None = None
+        # Whether each input that it has verified is valid, by ordinal.
+        self._verdicts: dict[int, bool] = {}
+        self._is_verifying = False
         self._endorsement: Endorsement | None = None
         self._signed_index: int | None = None
         self._review: _Review | None = None
@@ -75,9 +79,13 @@ class Cosigner:
                 self._vectors.expect_vector(merge_stripe_digests(digests))
             return
         if message.head.is_newer_than(self._input_head):
-            self._input_head, self._inputs = message.head, {}
+            self._input_head = message.head
+            self._clear_inputs()
         if message.head == self._input_head:
-            self._inputs[message.ordinal] = message
+            # A verdict belongs to the first push with that ordinal.
+            self._inputs.setdefault(message.ordinal, message.push)
+            if message.selected:
+                self._closing_input = message
 
     def offer_endorsement(self, link: Link) -> None:
         if self._endorsement and link is self._reply_link:
@@ -91,9 +99,10 @@ class Cosigner:
         if self._input_head == context.head and not (
             self._review and self._review.head == context.head
         ):
-            self._start_review(context)
+            if not self._is_verifying:
+                self._process_inputs(context)
         elif self._inputs:
-            self._inputs = {}
+            self._clear_inputs()
         proposal, review = self._proposal, self._review
         if not (proposal and review and review.result):
             return
@@ -102,25 +111,48 @@ class Cosigner:
             if not (self._endorsement and self._endorsement.digest == proposal.header.id.digest):
                 self._decide_proposal(proposal.header, review, context)
 
-    def _start_review(self, context: RoundContext) -> None:
-        first = self._inputs.get(0)
-        ordinals = range(first.input_count if first else 0)
-        if first and ordinals and all(map(self._inputs.__contains__, ordinals)):
-            pushes, self._inputs = [self._inputs[ordinal].push for ordinal in ordinals], {}
+    def _clear_inputs(self) -> None:
+        self._inputs, self._verdicts, self._closing_input = {}, {}, None
+
+    def _process_inputs(self, context: RoundContext) -> None:
+        """Verify one at a time, so that this worker's own sum waits for at most one."""
+        closing, inputs, verdicts = self._closing_input, self._inputs, self._verdicts
+        ordinals = closing.selected if closing else inputs
+        if closing and all(map(inputs.__contains__, ordinals)):
+            pushes = [inputs[ordinal] for ordinal in ordinals]
+            unverified = [inputs[ordinal] for ordinal in ordinals if not verdicts.get(ordinal)]
             review = self._review = _Review(context.head, {})
-            run = partial(self._compute_entry, pushes, context, first.next_term)
+            self._clear_inputs()
+            run = partial(self._compute_entry, pushes, unverified, context, closing.next_term)
             self._emit(
                 Compute("vectors", run, partial(self._finish_review, review, pushes, context))
             )
+        elif pending := [i for i in ordinals if i in inputs and i not in verdicts]:
 
-    def _compute_entry(
-        self, pushes: list[Push], context: RoundContext, next_term: int | None
-    ) -> ProposedEntry | str:
+            def record_verdict(error: str | None, _: float) -> None:
+                self._is_verifying, verdicts[pending[0]] = False, error is None
+
+            self._is_verifying = True
+            run_check = partial(self._find_error, [inputs[pending[0]]], context)
+            self._emit(Compute("vectors", run_check, record_verdict))
+
+    def _find_error(self, pushes: list[Push], context: RoundContext) -> str | None:
         try:
             for push in pushes:
                 verify_push(push, self._link.peer, context, self._verifier.signer)
         except ValueError as error:
             return str(error)
+        return None
+
+    def _compute_entry(
+        self,
+        pushes: list[Push],
+        unverified: list[Push],
+        context: RoundContext,
+        next_term: int | None,
+    ) -> ProposedEntry | str:
+        if (error := self._find_error(unverified, context)) is not None:
+            return error
         if len(pushes) > 1 and not has_logged_averages(pushes, context):
             return "its inputs lack the averages after the previous entry"
         return create_entry(pushes, context, next_term)

@@ -39,6 +39,7 @@ class Inbox:
         has_late_vote: Whether an own vote for an earlier round became durable in this one.
         pinned_mask: The workers that count only as children of the leader, for this term.
         rejected_senders: Those whose latest push was invalid, in a defended job.
+        received: The latest push of each child for this round, perhaps not yet verified.
         revision: Rises whenever the result of `list_pushes` changes.
     """
 
@@ -82,6 +83,7 @@ class Inbox:
         if not self._has_usable_total(self._own[0]):
             self._own = _NO_VOTE, None
         self.has_late_vote = False
+        self.received: dict[int, Push] = {}
         self._arrivals = [_Arrival(now, 0)]
         self.voted_mask = self.answered_mask = 0
         self.revision += 1
@@ -104,6 +106,8 @@ class Inbox:
         if push.vector and (vector := release_packet(push.vector)) is not push.vector:
             push = replace(push, vector=vector)
         self._unverified[push.sender] = push
+        if push.head == self.context.head:
+            self.received[push.sender] = push
 
     def find_arrival(self, mask: int, count: int) -> _Arrival | None:
         """Return the first state in which `count` of the workers in `mask` had answered."""

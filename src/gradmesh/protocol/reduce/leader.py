@@ -16,6 +16,7 @@ from gradmesh.protocol.overlay.routes import Router
 from gradmesh.protocol.overlay.watchdog import Watchdog
 from gradmesh.protocol.reduce.context import RoundContext
 from gradmesh.protocol.reduce.deadlines import RoundDeadline, Subtree, find_median_deadline
+from gradmesh.protocol.reduce.forwarding import ForwardedInputs
 from gradmesh.protocol.reduce.inbox import Inbox
 from gradmesh.protocol.reduce.proposals import (
     ProposedEntry,
@@ -27,8 +28,8 @@ from gradmesh.protocol.reduce.validity import select_pushes
 from gradmesh.protocol.wire.actions import ActionSink, Compute, Log
 from gradmesh.protocol.wire.entries import Entry, SignedHeader
 from gradmesh.protocol.wire.masks import create_mask, list_indexes
-from gradmesh.protocol.wire.messages import Endorsement, Proposal, ProposalInput
-from gradmesh.protocol.wire.pushes import Push, Vote
+from gradmesh.protocol.wire.messages import Endorsement, Proposal
+from gradmesh.protocol.wire.pushes import Vote
 from gradmesh.protocol.wire.status import WaitReason
 
 # A worker counts as slow once it has been late in this many rounds in a row.
@@ -38,8 +39,6 @@ _LATE_ROUND_COUNT = 4
 @dataclass(slots=True)
 class _ClosedRound:
     context: RoundContext
-    pushes: list[Push]
-    next_term: int | None
     result: ProposedEntry | None = None
     signatures: dict[int, bytes] = field(default_factory=dict)
 
@@ -87,6 +86,7 @@ class Leader:
             self._first_context = context
         self._round_deadline.start_round()
         self._closed: _ClosedRound | None = None
+        self._inputs = ForwardedInputs(self._inbox)
         self._polled_state: tuple[int, Subtree] | None = None
         self.deadline = self.closed_at = math.inf
         self.wait_reason: WaitReason = "gradients"
@@ -118,6 +118,8 @@ class Leader:
 
     def poll(self, subtree: Subtree, progressed_at: float, now: float) -> None:
         """`progressed_at` is when the log last got a new head."""
+        if self._cosigners and not self._closed and self._inputs.add_received_pushes():
+            self._links.mark_due(self._find_cosigner_links().values())
         state = self._inbox.revision + self._links.failure_count, subtree
         if self._closed or (state == self._polled_state and now < self.deadline):
             return
@@ -130,22 +132,17 @@ class Leader:
 
     def offer_proposal(self, link: Link) -> None:
         """The leader's signature comes last, so a proposal that it drops is never certified."""
-        if (closed := self._closed) is None:
-            return
-        key = closed.context.term, closed.context.head
-        for peer in (peer for peer, k in self._find_cosigner_links().items() if k is link):
-            for ordinal, push in enumerate(closed.pushes):
-                if link.get_key(slot := ("input", peer, ordinal)) == key:
-                    continue
-                count = len(closed.pushes)
-                message = ProposalInput(push, *key, ordinal, peer, count, closed.next_term)
-                if closed.context.has_large_vectors and link.peer == peer:
+        context, result = self._inbox.context, self._closed and self._closed.result
+        key = context.term, context.head
+        for peer in (peer for peer in self._cosigners if self._find_cosigner_link(peer) is link):
+            for message in self._inputs.iterate_messages(peer):
+                slot = "input", peer, message.ordinal
+                if context.has_large_vectors and link.peer == peer:
                     self._vectors.offer_detached(link, slot, key, message)
                 else:
                     link.offer_message(slot, key, message)
-            if closed.result:
-                proposal = Proposal(closed.result.entry.signed, peer)
-                link.offer_message(("proposal", peer), key, proposal)
+            if result:
+                link.offer_message(("proposal", peer), key, Proposal(result.entry.signed, peer))
 
     def receive_endorsement(self, endorsement: Endorsement) -> None:
         closed, peer = self._closed, endorsement.cosigner
@@ -156,17 +153,12 @@ class Leader:
                 self._add_signature(closed, peer, endorsement.signature)
 
     def _find_cosigner_links(self) -> dict[int, Link]:
+        return {peer: link for peer in self._cosigners if (link := self._find_cosigner_link(peer))}
+
+    def _find_cosigner_link(self, peer: int) -> Link | None:
         """A co-signer without a connection of its own is reached through the tree."""
-        links = {}
-        for peer in self._cosigners:
-            direct = self._links.get_link(peer, is_dialed=False)
-            if (
-                link := direct
-                if direct in self._links.live_links
-                else self._router.find_child(peer)
-            ):
-                links[peer] = link
-        return links
+        direct = self._links.get_link(peer, is_dialed=False)
+        return direct if direct in self._links.live_links else self._router.find_child(peer)
 
     def _find_deadline(
         self, votes: dict[int, Vote], subtree: Subtree, progressed_at: float, now: float
@@ -230,13 +222,15 @@ class Leader:
         if context.has_large_vectors and not duplicate_mask:
             # Co-signers need no push that a former child has since sent through another parent.
             pushes = selected
-        closed = self._closed = _ClosedRound(context, pushes, self._select_next_term(votes))
+        closed = self._closed = _ClosedRound(context)
+        next_term = self._select_next_term(votes)
+        self._inputs.select_inputs(pushes, next_term)
         timely_mask = inbox.find_answered_workers(find_median_deadline(inbox, inbox.answered_mask))
         self._late_masks.append(subtree.connected_mask & ~timely_mask)
         if self._absent_mask:
             message = f"continuing without workers {list_indexes(self._absent_mask)}"
             self._emit(Log("start_timeout", message, is_warning=True))
-        run = partial(create_entry, closed.pushes, context, closed.next_term)
+        run = partial(create_entry, pushes, context, next_term)
         self._emit(Compute("vectors", run, partial(self._finish_entry, closed)))
         self._links.mark_due(self._find_cosigner_links().values())
 

@@ -85,11 +85,11 @@ def check_summaries(push: Push, context: RoundContext) -> None:
 
 def attach_averages(pushes: Sequence[Push], averages: Mapping[int, Average]) -> list[Push]:
     """Return the inputs of a sum, each with the parent's average of its sender."""
-    own, *others = (
-        replace(push, average=averages.get(push.sender), average_digests={}) for push in pushes
-    )
     digests = {sender: average.digest for sender, average in averages.items()}
-    return [replace(own, average_digests=digests), *others]
+    return [
+        push.attach_average(averages.get(push.sender), {} if ordinal else digests)
+        for ordinal, push in enumerate(pushes)
+    ]
 
 
 def has_logged_averages(pushes: Sequence[Push], context: RoundContext) -> bool:

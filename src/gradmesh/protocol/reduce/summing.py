@@ -125,6 +125,8 @@ def compute_total(pushes: Sequence[Push], context: RoundContext) -> RoundTotal:
     """Return the sum of the roots' inputs, with equal bits on every machine."""
     result = compute_sum(pushes, context)
     push, state = result.push, context.clip_state
+    # The sum would decode the votes of all workers again.
+    push.__dict__["listed_votes"] = [item for part in pushes for item in part.listed_votes]
     vector, sketch = push.vector, sketch_vector(push.vector, context.parameter_count)
     if vector and vector.calibration:
         weight = math.fsum(push.weights.values())

@@ -19,11 +19,14 @@ from gradmesh.protocol.wire.vectors import Vector
 MAX_HOP_COUNT = 16
 MAX_NOTICE_LENGTH = 1000
 MAX_MISSING_COUNT = 64
+# A leader forwards this many pushes of a child while a round is open. The first may be partial.
+MAX_EARLY_INPUTS = 2
 # A vector of 64 bits with its exponents, its usage bits and a calibration.
 _MAX_BYTES_PER_PARAMETER = 11
 _MAX_CONTROL_BYTES = 2**25
 
 Path = Annotated[tuple[WorkerIndex, ...], PER_WORKER] | None
+InputOrdinal = Annotated[int, Meta(ge=0, lt=(MAX_EARLY_INPUTS + 1) * MAX_WORKER_COUNT)]
 NoticeKind = Literal["diverged", "failed", "restarted", "finished", "lost_commits"]
 
 
@@ -186,14 +189,20 @@ class Proposal(_Message, frozen=True, tag=10):
 
 
 class ProposalInput(Submission, frozen=True, tag=11):
-    """Input number `ordinal` of the proposal for the entry after `head` in `term`."""
+    """A push that the leader of `term` may use for the entry after `head`.
+
+    Attributes:
+        ordinal: Identifies it within that round.
+        selected: Set in the leader's own push, which closes the round, as is `next_term`: the
+            ordinals of all inputs of the proposal, in their order.
+    """
 
     term: Count
     head: EntryId
-    ordinal: WorkerIndex
+    ordinal: InputOrdinal
     cosigner: WorkerIndex
-    input_count: Count
-    next_term: Count | None
+    selected: Annotated[tuple[InputOrdinal, ...], PER_WORKER] = ()
+    next_term: Count | None = None
 
 
 class CheckInput(Submission, frozen=True, tag=20):

@@ -9,6 +9,7 @@ from functools import cached_property
 from typing import Annotated
 
 from msgspec import Meta, Struct, msgpack
+from msgspec.structs import replace
 
 from gradmesh.kernels.sketches import Sketch
 from gradmesh.protocol.wire.entries import CheckpointId, EntryId, Hyperparameters, Validation
@@ -203,6 +204,12 @@ class Push(Struct, frozen=True, array_like=True, omit_defaults=True, dict=True):
     @property
     def sender(self) -> int:
         return self.envelopes[0].index
+
+    def attach_average(self, average: Average | None, digests: dict[int, bytes]) -> "Push":
+        """Return a copy with those two fields, which need not decode the votes again."""
+        push = replace(self, average=average, average_digests=digests)
+        push.__dict__.update(self.__dict__)
+        return push
 
 
 class Contribution(Struct, frozen=True, array_like=True):
