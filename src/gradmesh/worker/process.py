@@ -25,6 +25,7 @@ from gradmesh.worker.components import WorkerComponents
 from gradmesh.worker.driver import DriverFactory, WorkerDriver
 from gradmesh.worker.event_log import EventLog
 from gradmesh.worker.events import write_log
+from gradmesh.worker.heap import raise_trim_threshold
 from gradmesh.worker.host import WorkerHost
 from gradmesh.worker.kit_amendments import explain_amendment_conflict
 from gradmesh.worker.lifecycle import (
@@ -89,6 +90,7 @@ def run_learner(
             )
         step_index = recovery.state.head.plan.get_cursor(index)
         with open_learner(step_index, event_log) as learner:
+            raise_trim_threshold()
             host.wait_for_start()
             network = settings.apply_overrides(membership.overrides).network
             clock = host.create_clock(network.liveness_timeout_seconds / TICKS_PER_TIMEOUT)
