@@ -24,10 +24,7 @@ def mark_failing(value, reason):
     )
 
 
-@pytest.mark.parametrize(
-    "tracking", ["share_bits = 32", mark_failing("", "a built-in model has 16 bits by default")]
-)
-def test_first_step_is_within_1e_6_of_the_mean_gradient(workspace, tracking):
+def test_first_step_is_within_1e_6_of_the_mean_gradient(workspace):
     gradients = []
     for index, row_count in enumerate((20, 50)):
         labels = np.arange(row_count) % 2
@@ -42,8 +39,7 @@ def test_first_step_is_within_1e_6_of_the_mean_gradient(workspace, tracking):
     workspace.write_file(
         "job.toml",
         '[data]\nshards = "shards/*"\nstandardize = false\n[model]\nl2 = 0.0\n[training]\n'
-        'optimizer = "sgd"\nrounds = 1\nschedule = "constant"\nlearning_rate = 1.0\n'
-        f"[tracking]\n{tracking}",
+        'optimizer = "sgd"\nrounds = 1\nschedule = "constant"\nlearning_rate = 1.0\n',
     )
     workspace.run(*TRAIN)
     step = -load_file(workspace.path / "run/model.safetensors")["numeric.weight"].ravel()

@@ -132,6 +132,10 @@ class Manifest(Struct, frozen=True, kw_only=True, dict=True):
                 table_bits=self.job.tracking.table_bits
                 or (16 if table_size >= MIN_LARGE_SIZE else 64),
             )
+        if not self.job.tracking.share_bits and 0 < size <= _MAX_SMALL_MODEL_SIZE:
+            # 16 bits leave a step over 1e-6 from the mean gradient. Earlier jobs keep those.
+            bits: Literal[32] | None = 32 if self.trainer_version > 1 else None
+            return msgspec.structs.replace(self.job.tracking, share_bits=bits)
         return self.job.tracking
 
     def _compute_validation_tolerance(self) -> float:
