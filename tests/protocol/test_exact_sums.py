@@ -9,6 +9,8 @@ from msgspec.structs import replace
 from safetensors.numpy import load_file
 
 from gradmesh.protocol import Gradient, LearnerState
+from gradmesh.provisioning.kit import read_manifest
+from gradmesh.provisioning.provision import provision_job
 from gradmesh.simulation.faults import FaultPlan
 from gradmesh.simulation.simulator import Simulator
 from gradmesh.simulation.weight_test import create_topology, create_weight_test
@@ -45,6 +47,14 @@ def test_first_step_is_within_1e_6_of_the_mean_gradient(workspace):
     step = -load_file(workspace.path / "run/model.safetensors")["numeric.weight"].ravel()
     expected = np.mean(gradients, axis=0)
     assert np.linalg.norm(step - expected) <= 1e-6 * np.linalg.norm(expected)
+
+
+def test_a_job_of_an_earlier_release_keeps_its_bits(workspace):
+    site = '[[sites]]\nname = "east"\nworkers = 1\naddresses = ["127.0.0.1:1"]\n'
+    provision_job(workspace.create_fraud_job(1, tables=site), workspace.path / "kits")
+    manifest = read_manifest(workspace.path / "kits")
+    manifests = manifest, replace(manifest, trainer_version=1)
+    assert [m.create_protocol_settings().tracking.share_bits for m in manifests] == [32, None]
 
 
 class StepCountingLearner:
