@@ -69,6 +69,8 @@ class Receiver:
                 parts.checker.receive_input(link, message)
             case messages.Submission() | messages.Proposal() | messages.Endorsement():
                 self._rounds.roles.receive_message(link, message)
+            case messages.Readiness():
+                self._rounds.roles.receive_readiness(link, message)
             case messages.Entries():
                 # A worker votes for only one of two conflicting entries within their term.
                 last, head = message.entries[-1].id, parts.log.head

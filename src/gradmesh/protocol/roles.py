@@ -19,6 +19,7 @@ from gradmesh.protocol.reduce.deadlines import Subtree
 from gradmesh.protocol.reduce.inbox import Inbox
 from gradmesh.protocol.reduce.leader import Leader
 from gradmesh.protocol.reduce.proposals import ProposedEntry
+from gradmesh.protocol.reduce.readiness import ReadinessExchange
 from gradmesh.protocol.reduce.relay import ProposalRelay
 from gradmesh.protocol.wire.actions import ActionSink
 from gradmesh.protocol.wire.masks import create_mask, list_indexes
@@ -27,6 +28,7 @@ from gradmesh.protocol.wire.messages import (
     PrematureMessageError,
     Proposal,
     ProposalInput,
+    Readiness,
     Submission,
 )
 from gradmesh.protocol.wire.vectors import Vector
@@ -72,6 +74,7 @@ class TermRoles:
         self.watchdog = Watchdog(index, election, self.router, timeouts, network, now)
         self.inbox = Inbox(index, verifier.signer, context, checker, emit, now)
         self.aggregator = Aggregator(self.inbox, self.router, timeouts, emit)
+        self._readiness = ReadinessExchange(self.inbox, self.router, links)
         cosigners = roster.list_cosigners(self.term)
         self.copy_receivers = cosigners if self.term and context.has_large_vectors else []
         self._copied: Vector | None = None
@@ -156,6 +159,10 @@ class TermRoles:
         elif self._is_current(max(vote.term for _, vote in push.listed_votes)):
             self.inbox.receive_push(push)
 
+    def receive_readiness(self, link: Link, message: Readiness) -> None:
+        if self._is_current(message.term):
+            self._readiness.receive_message(link, message)
+
     def poll(self, subtree: Subtree, progressed_at: float, now: float) -> None:
         self.inbox.poll()
         self._inherited_mask *= now < self._dialing_limit
@@ -171,6 +178,8 @@ class TermRoles:
                 connected_mask=subtree.connected_mask | self._dialing_mask,
                 silent_mask=subtree.silent_mask | self._deposed_mask,
             )
+        self._readiness.poll(subtree)
+        if self.leader:
             self.leader.poll(subtree, progressed_at, now)
         else:
             self.aggregator.poll(subtree, now)
@@ -187,6 +196,7 @@ class TermRoles:
         if self.cosigner:
             self.cosigner.offer_endorsement(link)
         self._relay.offer_messages(link)
+        self._readiness.offer_messages(link)
         if self._copied and link.peer in self.copy_receivers and link is self._find_link(link.peer):
             self._vectors.offer_input(link, self._copied)
 

@@ -37,7 +37,7 @@ class Aggregator:
         self._emit = emit
         self._first_deadline = SumDeadline(inbox)
         self._round: tuple[int, EntryId] | None = None
-        self._revision = self._answered_mask = 0
+        self._revision = self._answered_mask = self._total_mask = 0
         # The workers whose signed votes have come through this one. A subtree is only a claim.
         self._proven_mask, self._first_head = 0, inbox.context.head
         self._summed_at = 0.0
@@ -56,7 +56,8 @@ class Aggregator:
         is_first = self._round != (link.peer, inbox.context.head)
         if not is_first and inbox.revision == self._revision:
             return
-        if self._router.children and now < (deadline := self._find_deadline(subtree, is_first)):
+        has_deadline = self._router.children and not self._can_serve_request(subtree, is_first)
+        if has_deadline and now < (deadline := self._find_deadline(subtree, is_first)):
             self.deadline = deadline
             return
         if is_first and self._router.children:
@@ -64,6 +65,8 @@ class Aggregator:
         self._round, self._revision = (link.peer, inbox.context.head), inbox.revision
         self._answered_mask, self._summed_at = inbox.answered_mask, now
         self._proven_mask |= inbox.answered_mask
+        if inbox.context.has_large_vectors:
+            self._total_mask = inbox.find_workers_with_totals()
         self._sum_pushes(inbox.list_pushes(link.peer, self._router.children), link.peer, now)
 
     @property
@@ -85,6 +88,19 @@ class Aggregator:
         if submission and link.peer == self._parent and submission.push.head == context.head:
             self._offered_head = context.head
             link.offer_message("push", (context.term, self._submission_count), submission)
+
+    def _can_serve_request(self, subtree: Subtree, is_first: bool) -> bool:
+        """No request makes a worker absent from the step, or most of a sum late."""
+        inbox = self._inbox
+        if not inbox.requested_mask:
+            return False
+        mask = find_expected_workers(inbox, subtree)
+        late_mask, requested_mask = mask & ~inbox.answered_mask, mask & inbox.requested_mask
+        if late_mask & requested_mask or 2 * late_mask.bit_count() > mask.bit_count():
+            return False
+        mask &= inbox.context.contributor_mask
+        is_new = is_first or requested_mask & ~self._answered_mask or mask & ~self._total_mask
+        return bool(is_new) and not mask & ~inbox.find_workers_with_totals()
 
     def _find_deadline(self, subtree: Subtree, is_first: bool) -> float:
         inbox = self._inbox

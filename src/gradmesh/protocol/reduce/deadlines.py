@@ -154,6 +154,7 @@ class RoundDeadline:
         if not missing_mask:
             return self._find_disconnection_deadline(subtree, now)
         is_pause = missing_mask & context.present_mask & ~inbox.voted_mask
+        is_pause &= inbox.requested_mask or is_pause
         deadline = self._sufficient_at + self._slack.seconds if is_pause else self._reported_at
         absent_mask = missing_mask & ~inbox.find_workers_with_totals()
         is_fresh = context.plan.min_model_number == context.plan.fresh_model_number

@@ -40,6 +40,7 @@ class Inbox:
         pinned_mask: The workers that count only as children of the leader, for this term.
         rejected_senders: Those whose latest push was invalid, in a defended job.
         received: The latest push of each child for this round, perhaps not yet verified.
+        requested_mask: The workers whose sums the leader has requested in this round, or 0.
         revision: Rises whenever the result of `list_pushes` changes.
     """
 
@@ -85,7 +86,7 @@ class Inbox:
         self.has_late_vote = False
         self.received: dict[int, Push] = {}
         self._arrivals = [_Arrival(now, 0)]
-        self.voted_mask = self.answered_mask = 0
+        self.voted_mask = self.answered_mask = self.requested_mask = 0
         self.revision += 1
 
     def record_duplicates(self, mask: int) -> None:

@@ -266,6 +266,18 @@ class VectorStripe(_Message, frozen=True, tag=15):
         return len(self.data)
 
 
+class Readiness(_Message, frozen=True, tag=30):
+    """The workers in `mask` have answered in the round after `head`, as far as the sender knows.
+
+    With `is_request`, the sender is the leader or passes its message on, and asks for their sums.
+    """
+
+    term: Count
+    head: EntryId
+    mask: EncodedMask
+    is_request: bool = False
+
+
 Message = (
     PeerState
     | Amendments
@@ -284,6 +296,7 @@ Message = (
     | VectorCopy
     | StripeState
     | VectorStripe
+    | Readiness
 )
 
 
