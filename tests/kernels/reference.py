@@ -19,12 +19,17 @@ def get_signs(stream, count):
     return (generate_integers(stream, count) >> np.uint64(63)).astype(np.int64) * 2 - 1
 
 
-def encode_share(values, mantissa_bits, scale, width=BLOCK_SIZE):
+def compute_offsets(indexes, width, dither):
+    lanes = generate_integers(5, width).astype(np.int64) + int(dither * 2**32)
+    return ((lanes + (indexes[:, None] % 2**32) * 0x9E3779B9) | 1).astype(np.int32) / 2**32
+
+
+def encode_share(values, mantissa_bits, scale, width=BLOCK_SIZE, offsets=0):
     scaled = (values.astype(np.float64) * scale).clip(-MAX_SHARE_VALUE, MAX_SHARE_VALUE)
     blocks = split_blocks(scaled, width)
     limits = np.ldexp((2.0 ** (mantissa_bits - 1) - 1) / FIXED_POINT_SCALE, np.arange(64))
     exponents = limits.searchsorted(np.abs(blocks).max(axis=1))
-    mantissas = np.rint(blocks * np.ldexp(FIXED_POINT_SCALE, -exponents)[:, None])
+    mantissas = np.rint(blocks * np.ldexp(FIXED_POINT_SCALE, -exponents)[:, None] + offsets)
     mantissas = mantissas.astype(f"<i{max(1, mantissa_bits // 8)}")
     if mantissa_bits == 4:
         mantissas = (mantissas[:, ::2] & 15) | (mantissas[:, 1::2] << 4)

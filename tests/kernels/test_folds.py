@@ -40,6 +40,25 @@ def test_a_fold_adds_each_scaled_row_of_a_share_with_a_sign(bits, width):
     assert set(abs(signs.ravel())) == {1} and abs(signs.sum()) < 3 * count**0.5
 
 
+@pytest.mark.parametrize(("width", "block_width"), [(1, 1), (16, 16), (70, 35), (2560, 64)])
+def test_a_table_is_folded_as_its_decoded_rows_are(width, block_width):
+    count = 3 + 9000 // width
+    indexes, matrix = 3 * np.arange(count), draw_floats(count, width)
+    blocks = Blocks(encode_share(matrix, 8, width=block_width), matrix.size, block_width)
+    rows = RowMap(indexes, 2 + indexes % 5, np.full(count, 0.5, np.float32))
+    ordinals = [0, count // 2, count - 1]
+    rows.targets[ordinals], rows.scales[ordinals] = [1, 4, 0], [2, 3, 4]
+    listed, (fold, expected) = RowMap(*(x[ordinals] for x in rows)), np.zeros((2, 7, width), "f")
+
+    sums = folds.fold_table(fold, listed, width, blocks, indexes, folds.OtherRows(2, 5, 0.5))
+
+    values = decode_share(blocks.share, matrix.size, block_width) / FIXED_POINT_SCALE
+    expected_sums = fold_rows(expected, rows, np.float32(values).reshape(count, width))
+    assert np.array_equal(fold, expected) and sums == pytest.approx(expected_sums)
+    with pytest.raises(ValueError, match="expected"):
+        folds.fold_table(fold, listed, width, blocks, indexes, folds.OtherRows(3, 5, 0.5))
+
+
 def test_threads_return_their_results_in_order():
     assert folds.map_in_threads(str, 9, 2**30) == list("012345678")
 

@@ -35,6 +35,14 @@ class RowMap(NamedTuple):
     scales: Floats
 
 
+class OtherRows(NamedTuple):
+    """Row `i` has the target `first_target + i % target_count`."""
+
+    first_target: int
+    target_count: int
+    scale: float
+
+
 class FoldSums(NamedTuple):
     """The scaled rows' energy, and the unscaled ones' products with two vectors."""
 
@@ -62,6 +70,15 @@ def fold_share(
     sums, shares = np.zeros(len(FoldSums._fields)), (blocks.share, model.share if model else None)
     sizes = values.start, len(values), blocks.size, (model or blocks).size
     _native.fold_share(fold, sums, *rows, *shares, width, *sizes)
+    return FoldSums(*sums.tolist())
+
+
+def fold_table(
+    fold: Floats, listed: RowMap, width: int, blocks: Blocks, indexes: Indexes, others: OtherRows
+) -> FoldSums:
+    """As `fold_rows`, for a share with the rows `indexes`. Those include `listed.indexes`."""
+    sums = np.zeros(len(FoldSums._fields))
+    _native.fold_table(fold, sums, *listed, blocks.share, indexes, width, blocks.width, *others)
     return FoldSums(*sums.tolist())
 
 

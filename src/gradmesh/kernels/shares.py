@@ -28,13 +28,18 @@ _MANTISSA_TYPES = {4: "<i1", 8: "<i1", 16: "<i2", 32: "<i4", 64: "<i8"}
 
 
 class Blocks(NamedTuple):
-    """A share of `size` values, each of which stands for `value << shift`."""
+    """A share of `size` values, each of which stands for `value << shift`.
+
+    Attributes:
+        first_index: Added to the index of each block, for checksums and rounding offsets.
+    """
 
     share: Buffer
     size: int
     width: int = BLOCK_SIZE
     indexes: NDArray[np.int64] | None = None
     shift: int = 0
+    first_index: int = 0
 
 
 class ShareSum(NamedTuple):
@@ -91,7 +96,7 @@ def sum_shares(
     """
     share = _allocate_share(output.size, mantissa_bits, output.width)
     pairs = zip([output._replace(share=share), *terms], [denominator, *numerators], strict=True)
-    items = [(item.share, item.size, item.indexes, item.shift, n) for item, n in pairs]
+    items = [(x.share, x.size, x.indexes, x.shift, x.first_index, n) for x, n in pairs]
     totals = _native.sum_shares(items, output.width, dither)
     return ShareSum(_freeze_share(share), *totals)
 

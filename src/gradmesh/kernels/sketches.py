@@ -50,7 +50,8 @@ def sketch_blocks(blocks: Blocks) -> Sketch:
     Raises:
         ValueError: The share is malformed or out of range.
     """
-    sketch = Sketch(*_native.sketch_share(blocks.share, blocks.indexes, blocks.size, blocks.width))
+    sizes = blocks.size, blocks.width, blocks.first_index
+    sketch = Sketch(*_native.sketch_share(blocks.share, blocks.indexes, *sizes))
     for _ in range(blocks.shift):
         sketch += sketch
     return sketch

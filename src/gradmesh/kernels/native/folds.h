@@ -219,3 +219,38 @@ KERNEL void fold_share(
         fold_rows(rows, (Range){row, MIN(row + step, rows.count)}, buffer, buffer + capacity);
     }
 }
+
+/* A row that is not listed has `scale`, and one of `count` targets from `first_target` on. */
+typedef struct {
+    ptrdiff_t first_target;
+    uint32_t count;
+    float scale;
+} OtherRows;
+
+/* Fold the rows of `share`, whose `indexes` include those of `listed`. `buffer` has room for the
+ * buffered rows. */
+KERNEL void fold_table(
+    FoldedRows listed, OtherRows others, Share share, Vector indexes, float *buffer
+) {
+    int64_t targets[FOLD_BUFFER_SIZE];
+    float scales[FOLD_BUFFER_SIZE];
+    ptrdiff_t step = count_buffered_rows(listed.width), rank = 0;
+    ptrdiff_t blocks_per_row = listed.width / share.width;
+    FoldedRows rows = {listed.fold, listed.sums, scales, NULL, targets, 0, listed.width};
+    for (ptrdiff_t first = 0; first < indexes.size; first += step) {
+        rows.indexes = (UnalignedInt64 *)indexes.data + first;
+        rows.count = MIN(step, indexes.size - first);
+        for (ptrdiff_t i = 0; i < rows.count; i++) {
+            if (rank < listed.count && listed.indexes[rank] == rows.indexes[i]) {
+                targets[i] = listed.targets[rank], scales[i] = listed.scales[rank], rank++;
+            } else {
+                targets[i] = others.first_target + (uint32_t)rows.indexes[i] % others.count;
+                scales[i] = others.scale;
+            }
+        }
+        Range blocks = {first * blocks_per_row, (first + rows.count) * blocks_per_row};
+        Vector values = {(char *)buffer, rows.count * rows.width, sizeof(float)};
+        decode_values(blocks, values, share, get_power_of_two(-FIXED_POINT_BITS));
+        fold_rows(rows, (Range){0, rows.count}, buffer, buffer);
+    }
+}

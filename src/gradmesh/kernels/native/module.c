@@ -4,8 +4,9 @@
 
 #include "matrices.h"
 #include "folds.h"
-#include "shares.h"
+#include "gaps.h"
 #include "steps.h"
+#include "sums.h"
 #include "threads.h"
 #include "vectors.h"
 #include "zeros.h"
@@ -13,8 +14,8 @@
 /* Below this size, taking the GIL back from a busy thread would cost more than the kernel. */
 #define MIN_RELEASE_SIZE (1 << 18)
 
-#define MAX_BUFFER_COUNT 8
-/* A sum keeps three words for each term on the stack. */
+#define MAX_BUFFER_COUNT 10
+/* A sum keeps a word for each term on the stack. */
 #define MAX_TERM_COUNT 8192
 
 #define RUN(size, statement)                                                          \
@@ -93,7 +94,7 @@ static bool is_mantissa_width(double bits) {
 static Share create_share(Vector encoded, double size, double width, Vector indexes) {
     if (size >= 0 && size < 0x1p48 && width >= 1 && width <= BLOCK_SIZE && encoded.size) {
         Share share = {(uint8_t *)encoded.data, 0, (void *)indexes.data, width};
-        int bits = share.data[0];
+        int bits = share.bits = share.data[0];
         share.block_count = ((ptrdiff_t)size + share.width - 1) / share.width;
         if (is_mantissa_width(bits) && share.width * bits % 8 == 0 &&
             encoded.size == count_share_bytes(share.block_count, bits, share.width) &&
@@ -133,8 +134,10 @@ BIND(add_sketches, "bbn") {
 
 TASK(sketch_share) { sketch_share(range, totals, *(Share *)vectors[0].data); }
 
-BIND(sketch_share, "binn") {
+BIND(sketch_share, "binnn") {
+    REQUIRE(numbers[2] >= 0 && numbers[2] < 0x1p63);
     Share share = create_share(vectors[0], numbers[0], numbers[1], vectors[1]);
+    share.first_index = numbers[2];
     return share.data ? create_sketch(RUN_SHARE(sketch_share, share, share, vectors[0])) : NULL;
 }
 
@@ -150,7 +153,13 @@ BIND(encode_share, "Bfnnn") {
     Py_RETURN_NONE;
 }
 
-TASK(decode_values) { decode_values(range, vectors[1], *(Share *)vectors[0].data, numbers[1]); }
+TASK(decode_values) {
+    Share share = *(Share *)vectors[0].data;
+    Vector target = vectors[1];
+    ptrdiff_t offset = MIN(range.first * share.width, target.size);
+    target.data += offset * target.item_bytes, target.size -= offset;
+    decode_values(range, target, share, numbers[1]);
+}
 
 BIND(decode_values, "Fbnn") {
     Share share = create_share(vectors[1], vectors[0].size, numbers[0], (Vector){0});
@@ -161,18 +170,19 @@ BIND(decode_values, "Fbnn") {
 
 TASK(sum_shares) { sum_shares(range, totals, (Sum *)vectors[0].data); }
 
-/* Parse (share, size, indexes, shift, numerator). The caller releases the two `buffers`. */
+/* Parse (share, size, indexes, shift, first index, numerator). The caller releases two `buffers`. */
 static bool parse_term(Term *term, Py_buffer *buffers, PyObject *item, int width, bool is_output) {
-    const char *format = is_output ? "w*nz*iK" : "y*nz*iK";
+    const char *format = is_output ? "w*nz*iLK" : "y*nz*iLK";
     Py_ssize_t size;
     int shift;
+    long long first;
     unsigned long long numerator;
-    if (!PyArg_ParseTuple(item, format, &buffers[0], &size, &buffers[1], &shift, &numerator)) {
+    if (!PyArg_ParseTuple(item, format, buffers, &size, buffers + 1, &shift, &first, &numerator)) {
         return false;
     }
     Vector encoded = {buffers[0].buf, buffers[0].len}, indexes = {buffers[1].buf, buffers[1].len / 8};
     *term = (Term){create_share(encoded, size, width, indexes), numerator};
-    term->share.shift = shift & 63;
+    term->share.shift = shift & 63, term->share.first_index = first;
     return term->share.data;
 }
 
@@ -200,6 +210,21 @@ static PyObject *call_sum_shares(PyObject *_, PyObject *const *arguments, Py_ssi
     PyMem_Free(terms);
     PyMem_Free(buffers);
     return result;
+}
+
+BIND(decode_gaps, "Ib") {
+    Vector indexes = vectors[0], gaps = vectors[1];
+    ptrdiff_t count;
+    REQUIRE(indexes.size == gaps.size);
+    RUN(gaps.size, count = decode_gaps((void *)indexes.data, (void *)gaps.data, gaps.size));
+    return PyLong_FromSsize_t(count);
+}
+
+BIND(encode_gaps, "Bi") {
+    Vector gaps = vectors[0], indexes = vectors[1];
+    ptrdiff_t count;
+    RUN(indexes.size, count = encode_gaps(gaps, (void *)indexes.data, indexes.size));
+    return PyLong_FromSsize_t(count);
 }
 
 TASK(scan_vector) { scan_vector(range, totals, vectors[0]); }
@@ -396,6 +421,22 @@ BIND(fold_share, "FFiifbbnnnnn") {
     Py_RETURN_NONE;
 }
 
+BIND(fold_table, "FFiifbinnnnn") {
+    FoldedRows listed = create_folded_rows(vectors, numbers[0]);
+    Vector indexes = vectors[6];
+    REQUIRE(listed.sums && numbers[2] >= 0 && numbers[3] >= 1);
+    REQUIRE(numbers[2] + numbers[3] <= vectors[0].size / listed.width);
+    Share share = create_share(vectors[5], indexes.size * numbers[0], numbers[1], (Vector){0});
+    if (!share.data) return NULL;
+    REQUIRE(listed.width % share.width == 0);
+    OtherRows others = {numbers[2], numbers[3], numbers[4]};
+    float *buffer = PyMem_Calloc(count_buffered_rows(listed.width) * listed.width, sizeof(float));
+    if (!buffer) return PyErr_NoMemory();
+    RUN(indexes.size * listed.width, fold_table(listed, others, share, indexes, buffer));
+    PyMem_Free(buffer);
+    Py_RETURN_NONE;
+}
+
 BIND(sum_squares, "f") {
     double sum;
     RUN(vectors[0].size, sum = sum_squares(vectors[0]));
@@ -451,12 +492,15 @@ static PyMethodDef methods[] = {
     METHOD(sketch_share),
     METHOD(sum_shares),
     METHOD(decode_values),
+    METHOD(decode_gaps),
+    METHOD(encode_gaps),
     METHOD(split_rows),
     METHOD(multiply_matrices),
     METHOD(sum_squares),
     METHOD(verify_signatures),
     METHOD(fold_rows),
     METHOD(fold_share),
+    METHOD(fold_table),
     METHOD(find_basis),
     METHOD(add_band_products),
     {NULL},

@@ -7,6 +7,8 @@
 #define MAX_TILE_SIZE 128
 /* The reflections pass over this many columns at once, which stay in the first-level cache. */
 #define PANEL_WIDTH 32
+#define PART_COUNT (PANEL_WIDTH * sizeof(float) / sizeof(PanelPart))
+#define FOR_EACH_PART(j) _Pragma("GCC unroll 4") for (size_t j = 0; j < PART_COUNT; j++)
 /* Products of the values that these limits keep are not subnormal. */
 #define MIN_GRADIENT 1e-18f
 #define MIN_BASIS_VALUE 1e-12f
@@ -18,6 +20,7 @@ typedef struct __attribute__((packed, may_alias)) {
     int64_t offset, state_offset, sizes[2], basis_sizes[2];
 } SoapTile;
 
+typedef float PanelPart __attribute__((vector_size(32), aligned(1), may_alias));
 typedef float Square[MAX_TILE_SIZE * MAX_TILE_SIZE];
 typedef float Panel[MAX_TILE_SIZE][PANEL_WIDTH];
 
@@ -36,42 +39,57 @@ INLINE Matrix transpose_matrix(Matrix matrix) {
     };
 }
 
-INLINE void store_product(UnalignedFloat *output, Matrix left, Matrix right) {
-    memset(output, 0, left.row_count * right.column_count * sizeof(float));
-    multiply_matrices(output, left, right);
-}
-
 INLINE void transform_axis(Matrix tile, int axis, Matrix factor, Workspace *workspace) {
-    if (axis) store_product(workspace->product, tile, transpose_matrix(factor));
-    else store_product(workspace->product, factor, tile);
+    if (axis) multiply_matrices(workspace->product, tile, transpose_matrix(factor));
+    else multiply_matrices(workspace->product, factor, tile);
     memcpy(tile.data, workspace->product, tile.row_count * tile.column_count * sizeof(float));
 }
 
-/* Multiply the rows from `first` on by `1 - normal normal^T`. */
-INLINE void reflect_panel(Panel panel, const float *normal, int first, int size) {
-    float sums[PANEL_WIDTH] = {0};
-    for (int i = first; i < size; i++) {
-        _Pragma("GCC unroll 8") for (int j = 0; j < PANEL_WIDTH; j++) {
-            sums[j] += normal[i] * panel[i][j];
-        }
-    }
-    for (int i = first; i < size; i++) {
-        float factor = normal[i];
-        _Pragma("GCC unroll 8") for (int j = 0; j < PANEL_WIDTH; j++) {
-            panel[i][j] -= factor * sums[j];
-        }
-    }
+/* The matrix `1 - normal normal^T`, for the rows from `first` on. */
+typedef struct {
+    float *normal;
+    int first;
+} Reflection;
+
+INLINE Reflection get_reflection(Workspace *workspace, int first, int size) {
+    return (Reflection){workspace->normals + first * size, first};
 }
 
-/* Find the reflection that zeroes a column of `panel` below row `first`. */
-INLINE void find_normal(float *normal, Panel panel, int column, int first, int size) {
-    double sum = 0, head = panel[first][column];
-    for (int i = first; i < size; i++) sum += (double)panel[i][column] * panel[i][column];
-    double norm = sqrt(sum), scale = sum ? 1 / sqrt(norm * (norm + fabs(head))) : 0;
-    for (int i = first; i < size; i++) {
-        normal[i] = flush_value(panel[i][column] * scale, MIN_BASIS_VALUE);
+/* `result` has the panel's product with the normal of `current`. Apply that reflection, and store the
+ * product with the normal of `next`, in one pass. One that begins at row `size` is none. */
+INLINE void reflect_panel(
+    Panel values, float *restrict result, Reflection current, Reflection next, int size
+) {
+    PanelPart(*restrict panel)[PART_COUNT] = (void *)values, sums[PART_COUNT], products[PART_COUNT];
+    FOR_EACH_PART(j) sums[j] = ((PanelPart *)result)[j], products[j] = (PanelPart){0};
+    for (int i = next.first; i < current.first; i++) {
+        FOR_EACH_PART(j) products[j] += next.normal[i] * panel[i][j];
     }
-    normal[first] = (head + copysign(norm, head)) * scale;
+    for (int i = current.first; i < next.first; i++) {
+        float factor = current.normal[i];
+        FOR_EACH_PART(j) panel[i][j] -= factor * sums[j];
+    }
+    for (int i = MAX(current.first, next.first); i < size; i++) {
+        float factor = current.normal[i], next_factor = next.normal[i];
+        FOR_EACH_PART(j) products[j] += next_factor * (panel[i][j] -= factor * sums[j]);
+    }
+    FOR_EACH_PART(j) ((PanelPart *)result)[j] = products[j];
+}
+
+/* Find the reflection that zeroes a column of `panel` below its first row, after `current`. */
+INLINE void find_normal(
+    Reflection next, Panel panel, int column, Reflection current, float product, int size
+) {
+    float *normal = next.normal;
+    double sum = 0;
+    for (int i = next.first; i < size; i++) {
+        normal[i] = next.first ? panel[i][column] - current.normal[i] * product : panel[i][column];
+        sum += (double)normal[i] * normal[i];
+    }
+    double head = normal[next.first], norm = sqrt(sum);
+    double scale = sum ? 1 / sqrt(norm * (norm + fabs(head))) : 0;
+    for (int i = next.first; i < size; i++) normal[i] = flush_value(normal[i] * scale, MIN_BASIS_VALUE);
+    normal[next.first] = (head + copysign(norm, head)) * scale;
 }
 
 /* Householder's QR of the columns of `product`, longest first. The rows of `basis` become Q's columns. */
@@ -91,15 +109,21 @@ KERNEL void orthonormalize_columns(Workspace *workspace, int size) {
         for (int i = 0; i < size; i++) {
             for (int j = 0; j < width; j++) panel[i][j] = columns[i * size + order[start + j]];
         }
+        float sums[PANEL_WIDTH] = {0};
+        Reflection none = {NULL, size}, current = none;
         for (int k = 0; k < start + width; k++) {
-            float *normal = workspace->normals + k * size;
-            if (k >= start) find_normal(normal, panel, k - start, k, size);
-            reflect_panel(panel, normal, k, size);
+            Reflection next = get_reflection(workspace, k, size);
+            if (k >= start) find_normal(next, panel, k - start, current, sums[k - start], size);
+            reflect_panel(panel, sums, current, next, size);
+            current = next;
         }
         memset(panel, 0, size * sizeof *panel);
         for (int j = 0; j < width; j++) panel[start + j][j] = 1;
-        for (int k = start + width - 1; k >= 0; k--) {
-            reflect_panel(panel, workspace->normals + k * size, k, size);
+        current = none;
+        for (int k = start + width - 1; k >= -1; k--) {
+            Reflection next = k < 0 ? none : get_reflection(workspace, k, size);
+            reflect_panel(panel, sums, current, next, size);
+            current = next;
         }
         for (int j = 0; j < width; j++) {
             float *row = workspace->basis + (start + j) * size;
@@ -115,10 +139,10 @@ INLINE void refresh_basis(Matrix basis, const UnalignedFloat *covariance, Worksp
     for (int i = 0; i < size; i++) trace += covariance[i * size + i];
     for (int i = 0; i < size * size; i++) scaled[i] = flush_value(covariance[i] / trace, MIN_GRADIENT);
     for (int i = 0; i < size; i++) scaled[i * size + i] += COVARIANCE_DAMPING;
-    store_product(workspace->product, view_matrix(scaled, size, size), transpose_matrix(basis));
+    multiply_matrices(workspace->product, view_matrix(scaled, size, size), transpose_matrix(basis));
     orthonormalize_columns(workspace, size);
     Matrix result = view_matrix(workspace->basis, size, size);
-    store_product(workspace->rotation, result, transpose_matrix(basis));
+    multiply_matrices(workspace->rotation, result, transpose_matrix(basis));
     memcpy(basis.data, result.data, size * size * sizeof(float));
 }
 
@@ -151,7 +175,7 @@ KERNEL void step_tile(
         int side = bases[axis].row_count;
         if (!side) continue;
         Matrix factor = axis ? transpose_matrix(gradient) : gradient;
-        store_product(workspace->product, factor, transpose_matrix(factor));
+        multiply_matrices(workspace->product, factor, transpose_matrix(factor));
         _Pragma("GCC ivdep") for (int i = 0; i < side * side; i++) {
             update_mean(covariances[axis] + i, workspace->product[i], settings.second_decay);
         }

@@ -115,9 +115,10 @@ def decode_table(rows: Rows, shift: int, weight: float, dtype: DTypeLike) -> Tab
 def list_blocks(vector: Vector, parameter_count: int) -> list[Blocks]:
     """Return the dense part, then each table."""
     parts = [Blocks(vector.share, _count_dense_values(vector, parameter_count), shift=vector.shift)]
-    for number, rows in enumerate(vector.tables):
-        size, indexes = len(rows.indexes) * rows.width, _number_blocks(rows, number)
-        parts.append(Blocks(rows.share, size, rows.block_width, indexes, vector.shift))
+    for number, rows in enumerate(vector.tables, 1):
+        blocks = Blocks(rows.share, len(rows.indexes) * rows.width, rows.block_width)
+        indexes, first_index = _number_blocks(rows), number << _TABLE_INDEX_BITS
+        parts.append(blocks._replace(indexes=indexes, shift=vector.shift, first_index=first_index))
     return parts
 
 
@@ -160,7 +161,6 @@ def _count_dense_values(vector: Vector, parameter_count: int) -> int:
     return parameter_count - sum(rows.row_count * rows.width for rows in vector.tables)
 
 
-def _number_blocks(rows: Rows, table_number: int) -> NDArray[np.int64]:
+def _number_blocks(rows: Rows) -> NDArray[np.int64]:
     count = rows.width // rows.block_width
-    first_blocks = np.arange(count) + ((table_number + 1) << _TABLE_INDEX_BITS)
-    return ((rows.indexes * count if count > 1 else rows.indexes)[:, None] + first_blocks).ravel()
+    return (rows.indexes[:, None] * count + np.arange(count)).ravel() if count > 1 else rows.indexes

@@ -12,13 +12,13 @@ from gradmesh.kernels.folds import (
     Doubles,
     Floats,
     FoldSums,
+    OtherRows,
     compute_band_products,
-    fold_rows,
     fold_share,
+    fold_table,
     map_in_threads,
 )
 from gradmesh.kernels.shares import Blocks
-from gradmesh.protocol.reduce.blocks import decode_table
 from gradmesh.protocol.reduce.fold_layout import FoldLayout, Segment
 from gradmesh.protocol.wire.vectors import Rows, Vector
 
@@ -81,12 +81,13 @@ def fold_vectors(
 def _fold_table(
     fold: Floats, table: Rows, segment: Segment, worker: int | None, model: Blocks | None
 ) -> FoldSums:
-    indexes, values = decode_table(table, 0, 1, np.float32)
-    matrix, rows = (
-        values.astype(np.float32, copy=False),
-        segment.map_rows(indexes).scale_rows(worker),
-    )
-    sums, product = fold_rows(fold, rows, matrix), 0.0
+    indexes, (listed, _) = table.indexes, segment.listed
+    shorter, longer = sorted((indexes, listed.indexes[:-1]), key=len)
+    common = shorter[longer[longer[:-1].searchsorted(shorter)] == shorter]
+    rows = segment.map_rows(common).scale_rows(worker)
+    others = OtherRows(len(segment.frequent_rows), segment.shared_row_count, listed.scales[-1])
+    blocks = Blocks(table.share, len(indexes) * table.width, table.block_width)
+    sums, product = fold_table(fold, rows, table.width, blocks, indexes, others), 0.0
     if model and (count := len(segment.frequent_rows)):
         # The fold has each frequent row with its sign and its scale, which this undoes.
         frequent = segment.map_rows(segment.frequent_rows).scale_rows(worker)

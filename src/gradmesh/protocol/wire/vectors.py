@@ -13,6 +13,8 @@ from numpy.typing import NDArray
 from gradmesh.arrays import BLOCK_SIZE, Buffer
 from gradmesh.buffers import allocate_bytes
 from gradmesh.decoding import create_checked_decoder
+from gradmesh.kernels.gaps import decode_gaps
+from gradmesh.kernels.gaps import encode_gaps as encode_gaps
 from gradmesh.protocol.wire.medians import WorkerMedians
 from gradmesh.protocol.wire.settings import MAX_TOTAL_SHIFT, Count, Quantity
 from gradmesh.protocol.wire.signatures import Digest, compute_digest
@@ -21,7 +23,6 @@ from gradmesh.protocol.wire.signatures import Digest, compute_digest
 MAX_VECTOR_SHIFT = MAX_TOTAL_SHIFT + 12
 # The units in which checkpoints and vectors travel. A vector's have digests of their own.
 STRIPE_BYTES, VECTOR_STRIPE_BYTES = 2**22, 2**21
-_LONG_GAP = 255
 _MAX_PADDING_BYTES = 2**16
 MAX_RATE_FACTOR = 1024.0
 
@@ -76,11 +77,7 @@ class Rows(Struct, frozen=True, array_like=True, dict=True):
 
     @cached_property
     def indexes(self) -> NDArray[np.int64]:
-        gaps = np.frombuffer(self.gaps, np.uint8)
-        is_row = gaps < _LONG_GAP
-        indexes = (gaps + is_row).cumsum(dtype=np.int64)[is_row]
-        indexes -= 1
-        return indexes
+        return decode_gaps(self.gaps)
 
     @property
     def block_width(self) -> int:
@@ -184,14 +181,3 @@ def create_rows(row_count: int, width: int, indexes: NDArray[np.int64], share: B
 def find_block_width(row_width: int) -> int:
     """Return the largest number of values that share an exponent without spanning two rows."""
     return next(width for width in range(BLOCK_SIZE, 0, -1) if row_width % width == 0)
-
-
-def encode_gaps(indexes: NDArray[np.int64]) -> bytes:
-    """Return `Rows.gaps` for strictly ascending `indexes`."""
-    gaps = np.diff(indexes, prepend=-1)
-    gaps -= 1
-    if len(gaps) and gaps.min() < 0:
-        raise ValueError("the indexes of a table's rows must ascend strictly")
-    ordinals = np.flatnonzero(gaps >= _LONG_GAP)
-    counts, gaps[ordinals] = np.divmod(gaps[ordinals], _LONG_GAP)
-    return np.insert(gaps.astype(np.uint8), ordinals.repeat(counts), _LONG_GAP).tobytes()

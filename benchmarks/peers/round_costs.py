@@ -1,0 +1,230 @@
+"""Time each role's computations in a round of `reference`, without a network.
+
+    taskset -c 0 python -m benchmarks.peers.round_costs full|small
+
+"full" has 900 workers with one batch a round, and "small" has 48 with four. One worker has the real
+learner. The others' totals have the table rows of their own keys, and random values. Times are the
+least of the repetitions, in milliseconds. Equal digests show that two versions compute equal bits.
+"""
+
+import argparse
+import dataclasses
+import os
+import time
+from collections import defaultdict
+from collections.abc import Callable, Sequence
+from functools import cache, partial
+from types import SimpleNamespace
+from typing import Any, NamedTuple
+
+import numpy as np
+import torch
+from msgspec import msgpack
+
+from benchmarks.peers.models import EMBEDDING_SIZE, SparseModel
+from benchmarks.peers.systems.mesh_factory import FactoryModule
+from benchmarks.peers.task import FIELDS, Distribution, Rows
+from benchmarks.peers.workloads import BATCH_SIZE, load_workloads
+from gradmesh.data.batch import Batch
+from gradmesh.optimizers.vector_layout import convert_layout
+from gradmesh.protocol import (
+    EntryId,
+    Gradient,
+    GradientTask,
+    Membership,
+    ProtocolSettings,
+    Push,
+    Roster,
+    Step,
+    TableRows,
+    TensorProfile,
+    Vote,
+)
+from gradmesh.protocol.progress import replica
+from gradmesh.protocol.progress.ledger import StepUpdate, create_ledger
+from gradmesh.protocol.reduce.clip_state import ClipState
+from gradmesh.protocol.reduce.context import RoundContext
+from gradmesh.protocol.reduce.gradients import compute_contribution
+from gradmesh.protocol.reduce.proposals import create_entry
+from gradmesh.protocol.reduce.summaries import sign_sum
+from gradmesh.protocol.reduce.summing import compute_sum
+from gradmesh.protocol.reduce.validity import verify_push
+from gradmesh.protocol.wire.entries import Entry
+from gradmesh.protocol.wire.signatures import sign_statement
+from gradmesh.simulation.signer import KeyedHashSigner
+from gradmesh.simulation.weight_test import create_topology
+from gradmesh.training.config import ModelConfig, TrainingConfig
+from gradmesh.training.defaults import resolve_gradient_floor, resolve_training_defaults
+from gradmesh.training.learner import create_learner
+from gradmesh.training.pytorch.trainer import TorchTrainer
+
+MINIBATCH_SIZE, TERM, SITE_COUNT, WARMUP_ROUND_COUNT = 1024, 1, 6, 10
+# The fraction of a worker's rows that the row sampling keeps.
+KEPT_FRACTION = 0.25
+
+
+class Setting(NamedTuple):
+    """`group_size` is the number of inputs of the lowest parents."""
+
+    worker_count: int
+    group_size: int
+    batch_count: int
+    lookahead_count: int
+
+
+SETTINGS = {"full": Setting(900, 13, 1, 2), "small": Setting(48, 8, 4, 8)}
+
+
+class Job:
+    """The learner of worker 0, and the context of a round."""
+
+    def __init__(self, setting: Setting) -> None:
+        self.setting, self.seconds = setting, defaultdict[str, list[float]](list)
+        task = load_workloads()["reference"].task
+        self.task = task = dataclasses.replace(task, worker_count=setting.worker_count, seed=1)
+        self.distribution = Distribution(task)
+        self.step_count = setting.batch_count * BATCH_SIZE // MINIBATCH_SIZE
+        keys = {"rounds": 26, "batch_size": MINIBATCH_SIZE, "local_steps": self.step_count}
+        keys["lookahead_steps"] = setting.lookahead_count * BATCH_SIZE // MINIBATCH_SIZE
+        config = resolve_training_defaults(TrainingConfig(**keys), keys)
+        FactoryModule.create_model = partial(SparseModel, task)
+        trainer = TorchTrainer(ModelConfig(), partial(FactoryModule, None, None))
+        self.read_batch = cache(self._create_batch)
+        self.learner = create_learner(trainer, self, 1.0, resolve_gradient_floor(config, [1], ""))
+        self.layout, tensors = convert_layout(trainer.layout), []
+        for tensor in trainer.layout.tensors:
+            row_count, width, *_ = *(size for size in tensor.shape if size > 1), 1, 1
+            is_table = tensor.name in trainer.layout.sparse_names
+            tensors.append(TensorProfile(row_count, width, is_table, is_sparse=is_table))
+        settings = ProtocolSettings(
+            rounds=26,
+            local_steps=self.step_count,
+            tensors=tuple(tensors),
+            positive_rate=0.03,
+            batch_size=MINIBATCH_SIZE,
+        )
+        membership = Membership(*create_topology([task.site_size] * SITE_COUNT), None)
+        roster, plan = Roster(membership, 0), create_ledger(settings, membership).plan
+        count, state = self.layout.parameter_count, ClipState(calibration_position=0)
+        self.context = RoundContext(settings, count, roster, TERM, EntryId(), plan, state)
+
+    def time_call(self, name: str, function: Callable[..., Any], *arguments: object) -> Any:
+        start_time = time.perf_counter()
+        result = function(*arguments)
+        self.seconds[name].append(time.perf_counter() - start_time)
+        return result
+
+    def draw_rows(self, worker_index: int, seed: int, row_count: int) -> Rows:
+        generator = np.random.default_rng((worker_index, seed))
+        inputs, probabilities = self.distribution._draw_rows(generator, worker_index, row_count)
+        return Rows(inputs, np.float32(generator.random(row_count) < probabilities))
+
+    def _create_batch(self, step_index: int) -> Batch:
+        """They are those of a worker with about the job's label rate."""
+        inputs, labels = self.draw_rows(self.setting.worker_count // 2, step_index, MINIBATCH_SIZE)
+        return Batch(inputs, np.empty((MINIBATCH_SIZE, 0), np.int32), labels)
+
+
+def create_push(job: Job, index: int, parent: int, dense: np.ndarray) -> Push:
+    row_count = BATCH_SIZE * (job.setting.batch_count + job.setting.lookahead_count)
+    inputs, _ = job.draw_rows(index, 0, int(KEPT_FRACTION * row_count))
+    indexes = np.unique(inputs[:, : len(FIELDS)].astype(np.int64))
+    generator = np.random.default_rng(index)
+    rows = generator.standard_normal((len(indexes), EMBEDDING_SIZE), np.float32)
+    rows *= np.exp(generator.standard_normal((len(indexes), 1), np.float32) - 14)
+    # Each twentieth worker is clipped.
+    values = np.roll(dense, 64 * index) * (-10 if index % 20 == 3 else 1)
+    gradient = Gradient(values, 0.1, job.step_count, tables=[TableRows(indexes, rows)])
+    learner = SimpleNamespace(compute_gradient=lambda _: gradient)
+    task = GradientTask(0, job.step_count, 0)
+    contribution, _ = compute_contribution(learner, task, index, job.context)
+    vote = Vote(TERM, EntryId(), parent, contribution.total)
+    envelope = sign_statement(KeyedHashSigner(index), index, vote)
+    return Push(EntryId(), (envelope,), contribution.vector)
+
+
+def reduce_pushes(job: Job, role: str, pushes: Sequence[Push]) -> Push | Entry:
+    """The first push is the parent's own. A copy of another has no cached digest or indexes."""
+    (own, *others), signer = pushes, KeyedHashSigner(pushes[0].sender)
+    others = [msgpack.decode(msgpack.encode(push), type=Push) for push in others]
+    for push in others:
+        job.time_call(
+            f"{role}: verify one input", verify_push, push, own.sender, job.context, signer
+        )
+    if role == "root":
+        return job.time_call("root: entry", create_entry, [own, *others], job.context, None).entry
+    return sign_sum(
+        job.time_call(f"{role}: sum", compute_sum, [own, *others], job.context).push, signer
+    )
+
+
+def time_parents(job: Job, repeat_count: int) -> Entry:
+    dense = np.random.default_rng(0).standard_normal(job.layout.dense_size, np.float32) * 1e-4
+    create, size = partial(create_push, job, dense=dense), job.setting.group_size
+    inputs = [create(0, 0)]
+    for site in range(SITE_COUNT):
+        head, *others = (index for index in job.task.get_site_workers(site) if index)
+        pushes = [create(head, 0)]
+        if len(others) < size:
+            pushes += (create(index, head) for index in others)
+        else:
+            for first, *leaves in (others[i : i + size] for i in range(0, len(others), size)):
+                group = [create(first, head), *(create(index, first) for index in leaves)]
+                pushes.append(reduce_pushes(job, "aggregator", group))
+        inputs.append(reduce_pushes(job, "head", pushes))
+    entry, *_ = (reduce_pushes(job, "root", inputs) for _ in range(repeat_count))
+    return entry
+
+
+def time_worker(job: Job, entry: Entry, repeat_count: int) -> None:
+    learner, cursor = job.learner, 0
+    for position in range(WARMUP_ROUND_COUNT):
+        gradient = learner.compute_gradient(GradientTask(cursor, 8, position))
+        learner.apply_step(Step(gradient.values, position, cursor, tables=gradient.tables))
+        cursor = gradient.next_step_index
+    owner = SimpleNamespace(parameter_count=job.layout.parameter_count, dtype="<f4")
+    item = SimpleNamespace(step_index=0, update=StepUpdate(WARMUP_ROUND_COUNT, (), {}))
+    for _ in range(repeat_count + 1):
+        for index in range(cursor, cursor + 4 * job.step_count):
+            job.read_batch(index)
+        task = GradientTask(cursor, job.step_count, WARMUP_ROUND_COUNT)
+        contribution, lookahead = job.time_call(
+            "worker: gradient and total", compute_contribution, learner, task, 0, job.context
+        )
+        while job.time_call("worker: part of the lookahead", lookahead.compute_part):
+            pass
+        cursor = contribution.total.next_step_index
+    del job.seconds["worker: gradient and total"][0]
+    context = dataclasses.replace(job.context, clip_state=ClipState())
+    for _ in range(repeat_count):
+        name = "worker: the same with a calibration"
+        job.time_call(name, compute_contribution, learner, task, 0, context)
+    state = job.time_call("worker: copy of the state", learner.save_state)
+    for _ in range(repeat_count):
+        learner.load_state(state)
+        copy = msgpack.decode(msgpack.encode(entry), type=Entry)
+        job.time_call("worker: digests of the total", getattr, copy.vector, "digest")
+        job.time_call(
+            "worker: decoding and step",
+            lambda copy=copy: learner.apply_step(replica._create_step(copy, item, owner)),
+        )
+
+
+def run_benchmark() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("setting", choices=SETTINGS)
+    parser.add_argument("--repeats", type=int, default=5)
+    arguments = parser.parse_args()
+    torch.set_num_threads(len(os.sched_getaffinity(0)))
+    job = Job(SETTINGS[arguments.setting])
+    entry = time_parents(job, arguments.repeats)
+    time_worker(job, entry, arguments.repeats)
+    for name, seconds in job.seconds.items():
+        print(f"{name:40}{1000 * min(seconds):8.1f}{1000 * np.median(seconds):8.1f}")
+    print(
+        f"total: {len(entry.vector.tables[0].indexes)} rows, digest {entry.vector.digest[:8].hex()}"
+    )
+
+
+if __name__ == "__main__":
+    run_benchmark()
