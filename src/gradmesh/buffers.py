@@ -39,6 +39,13 @@ def allocate_bytes(byte_count: int) -> memoryview:
     return allocate_array(byte_count, np.dtype(np.uint8)).data
 
 
+def copy_array(values: NDArray[Any]) -> NDArray[Any]:
+    """Return a copy of a vector, in the memory of `allocate_array`."""
+    copy = allocate_array(len(values), values.dtype)
+    copy[:] = values
+    return copy
+
+
 def _compute_capacity(byte_count: int) -> int:
     """Round up, so that buffers of similar sizes share blocks. Unwritten pages occupy no memory."""
     shift = byte_count.bit_length() - (1 if byte_count < _MIN_FINE_BYTES else 3)

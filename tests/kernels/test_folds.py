@@ -59,10 +59,6 @@ def test_a_table_is_folded_as_its_decoded_rows_are(width, block_width):
         folds.fold_table(fold, listed, width, blocks, indexes, folds.OtherRows(3, 5, 0.5))
 
 
-def test_threads_return_their_results_in_order():
-    assert folds.map_in_threads(str, 9, 2**30) == list("012345678")
-
-
 @pytest.mark.parametrize("width", [0, 37])
 def test_the_bands_add_up_to_the_products(width):
     rows = draw_floats(3, 20 * 37)

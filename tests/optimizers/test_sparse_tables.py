@@ -3,9 +3,12 @@
 import numpy as np
 import pytest
 
+from gradmesh.kernels.shares import encode_share
 from gradmesh.optimizers import Optimizer
 from gradmesh.optimizers.ownership import RowOwnership
 from gradmesh.protocol import LearnerState, Step, TableRows
+from gradmesh.protocol.reduce.blocks import decode_rows
+from gradmesh.protocol.wire.vectors import Vector, create_rows, find_block_width
 from gradmesh.training.layout import ParameterLayout, TensorSpec
 from tests.optimizers.steps import create_config, encode_state
 
@@ -57,6 +60,23 @@ def test_a_row_reaches_the_penalized_optimum_however_rarely_it_is_used(interval)
     curvature = 0.05 / interval
     np.testing.assert_allclose(table[used_indexes], -curvature / (curvature + L2), atol=0.03)
     assert np.abs(np.delete(table, used_indexes, 0)).max() < 1e-6
+
+
+@pytest.mark.parametrize(("width", "bits"), [(2, 4), (16, 4), (130, 8), (2560, 64)])
+@pytest.mark.parametrize("dtype", [np.float32, np.float64])
+def test_a_step_from_encoded_rows_has_the_bits_of_their_values(width, bits, dtype):
+    """The rows fill several of the kernel's buffers, and the ranges of its threads."""
+    layout = ParameterLayout([TensorSpec("table", (600_000 // width, width))], ["table"])
+    indexes = np.arange(0, 600_000 // width, 2)
+    values = np.random.default_rng(0).standard_normal((len(indexes), width))
+    share = encode_share(values, bits, width=find_block_width(width))
+    vector, states = Vector(b"", 2, tables=(create_rows(2**20, width, indexes, share),)), []
+    for convert in (lambda rows: rows, lambda rows: TableRows(*rows)):
+        model, (rows,) = np.ones(layout.parameter_count, np.float32), decode_rows(vector, 7, dtype)
+        optimizer = Optimizer(layout, create_config(rounds=5), model, ["table"], l2=L2)
+        optimizer.apply_step(Step(np.zeros(0, np.float32), 0, 0, tables=[convert(rows)]))
+        states.append((encode_state(optimizer), rows.is_decoded))
+    assert states == [(states[1][0], False), (states[0][0], True)]
 
 
 def test_without_a_penalty_unused_rows_keep_their_bits():

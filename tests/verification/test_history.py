@@ -88,7 +88,9 @@ def test_tables_agree_with_the_protocol(width, bits):
     vector = msgpack.decode(msgpack.encode(original), type=formats.Vector)
     expected = sketch_vector(original, layout.parameter_count).checksum
     assert vector.shift and fingerprint_vector(vector).checksum == expected
-    np.testing.assert_equal(decode_tables(vector), decode_rows(original, 1, float))
+    np.testing.assert_equal(
+        decode_tables(vector), list(map(tuple, decode_rows(original, 1, float)))
+    )
 
 
 def test_files_give_the_same_report_as_memory(tmp_path):

@@ -11,17 +11,19 @@ def encode_share(
 ) -> None: ...
 def decode_values(values: FloatVector, share: Buffer, width: int, scale: float, /) -> None: ...
 def sum_shares(
-    items: list[tuple[Buffer, int, NDArray[np.int64] | None, int, int]],
+    items: list[tuple[Buffer, int, NDArray[np.int64] | None, int, int, int]],
     width: int,
     dither: float,
     /,
 ) -> tuple[float, int, int]: ...
+def decode_gaps(indexes: FixedVector, gaps: Buffer, /) -> int: ...
+def encode_gaps(gaps: NDArray[np.uint8], indexes: FixedVector, /) -> int: ...
 def gather_words(words: memoryview, data: Buffer, bitmap: Buffer, /) -> None: ...
 def mark_words(bitmap: memoryview, data: Buffer, /) -> int: ...
 def scan_vector(values: FloatVector | FixedVector, /) -> float: ...
 def scatter_words(data: memoryview, words: Buffer, bitmap: Buffer, /) -> None: ...
 def sketch_share(
-    share: Buffer, indexes: NDArray[np.int64] | None, size: int, width: int, /
+    share: Buffer, indexes: NDArray[np.int64] | None, size: int, width: int, first_index: int, /
 ) -> tuple[int, bytes]: ...
 def embed_inputs(
     inputs: FloatVector,
@@ -55,6 +57,7 @@ def step_rows(
     state: FloatVector,
     gradients: FloatVector | None,
     indexes: FixedVector,
+    share: Buffer | None,
     /,
     *settings: float,
 ) -> None: ...
@@ -93,6 +96,17 @@ def fold_rows(
     values: FloatVector,
     width: int,
     /,
+) -> None: ...
+def fold_table(
+    fold: FloatVector,
+    sums: FloatVector,
+    listed_indexes: NDArray[np.int64],
+    targets: NDArray[np.int64],
+    scales: FloatVector,
+    share: Buffer,
+    indexes: NDArray[np.int64],
+    /,
+    *numbers: float,
 ) -> None: ...
 def fold_share(
     fold: FloatVector,

@@ -5,10 +5,7 @@ preserves inner products. A matrix has one band for each of the `BASIS_SIZE` dir
 rows have the most energy, and a last one for all others. Without a basis, only the last is used.
 """
 
-import os
-from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
-from typing import NamedTuple, TypeVar
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -18,10 +15,7 @@ from gradmesh.kernels.shares import Blocks
 
 BASIS_SIZE = 4
 BAND_COUNT = BASIS_SIZE + 1
-# Below this size, a call is too short beside the waits for the GIL.
-_MIN_THREADED_SIZE, _MAX_THREAD_COUNT = 1 << 22, 4
 
-_Result = TypeVar("_Result")
 Floats = NDArray[np.float32]
 Doubles = NDArray[np.float64]
 Indexes = NDArray[np.int64]
@@ -80,15 +74,6 @@ def fold_table(
     sums = np.zeros(len(FoldSums._fields))
     _native.fold_table(fold, sums, *listed, blocks.share, indexes, width, blocks.width, *others)
     return FoldSums(*sums.tolist())
-
-
-def map_in_threads(function: Callable[[int], _Result], count: int, size: int) -> list[_Result]:
-    """Call `function` for each index below `count`. Each call passes over `size` values."""
-    thread_count = min(count, _MAX_THREAD_COUNT, len(os.sched_getaffinity(0)))
-    if thread_count < 2 or size < _MIN_THREADED_SIZE:
-        return list(map(function, range(count)))
-    with ThreadPoolExecutor(thread_count) as executor:
-        return list(executor.map(function, range(count)))
 
 
 def find_basis(matrices: Floats, width: int) -> Floats:

@@ -9,6 +9,7 @@ Encoding: one byte with the mantissa width in bits, one exponent byte for each b
 blocks, whose ascending indexes are kept beside it.
 """
 
+import math
 from collections.abc import Sequence
 from typing import NamedTuple
 
@@ -40,6 +41,10 @@ class Blocks(NamedTuple):
     indexes: NDArray[np.int64] | None = None
     shift: int = 0
     first_index: int = 0
+
+    def compute_scale(self, divisor: float) -> float:
+        """Return the factor that turns an integer of the share into its value over `divisor`."""
+        return math.ldexp(1, self.shift) / FIXED_POINT_SCALE / divisor
 
 
 class ShareSum(NamedTuple):
@@ -76,8 +81,7 @@ def encode_share(
 def decode_values(blocks: Blocks, divisor: float, dtype: DTypeLike) -> FloatVector:
     """Return the values divided by `divisor`, with the same bits on every machine."""
     values = allocate_array(blocks.size, np.dtype(dtype))
-    scale = 2**blocks.shift / FIXED_POINT_SCALE / divisor
-    _native.decode_values(values, blocks.share, blocks.width, scale)
+    _native.decode_values(values, blocks.share, blocks.width, blocks.compute_scale(divisor))
     return values
 
 

@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 
 from gradmesh.arrays import FloatVector
 from gradmesh.kernels import _native
+from gradmesh.kernels.shares import Blocks
 
 
 class Rule(IntEnum):
@@ -73,17 +74,23 @@ def step_rows(
     weighted_steps: FloatVector | None,
     state: FloatVector,
     indexes: NDArray[np.int64],
-    gradients: FloatVector | None,
+    gradients: FloatVector | Blocks | None,
     settings: RowSettings,
+    divisor: float = 1.0,
 ) -> None:
     """Update the rows `indexes` of `table`, and apply the penalty of the steps that they missed.
 
     Args:
         state: For each row, its sum of squares, and the bits of the uint32 count of its last step.
         indexes: They ascend strictly.
-        gradients: None stands for zeros.
+        gradients: None stands for zeros. The values of a share are divided by `divisor`.
     """
-    _native.step_rows(table, weighted_steps, state, gradients, indexes, *settings)
+    arrays = table, weighted_steps, state
+    if isinstance(gradients, Blocks):
+        numbers = *settings, gradients.width, gradients.compute_scale(divisor)
+        _native.step_rows(*arrays, None, indexes, gradients.share, *numbers)
+    else:
+        _native.step_rows(*arrays, gradients, indexes, None, *settings, 0, 0)
 
 
 def subtract_values(values: FloatVector, steps: FloatVector) -> None:

@@ -11,6 +11,7 @@ from itertools import accumulate
 import numpy as np
 
 from gradmesh.arrays import Buffer, FloatVector, view_bytes
+from gradmesh.buffers import copy_array
 from gradmesh.errors import DivergenceError
 from gradmesh.kernels.update_rules import RowSettings, Rule, StepSettings, subtract_values
 from gradmesh.kernels.vectors import compute_magnitude
@@ -139,13 +140,13 @@ class Optimizer:
             self.averager.finish_step(self._parameters, step.position, window_rounds)
 
     def save_state(self) -> LearnerState:
-        return LearnerState(self._parameters.copy(), self.encode_state())
+        return LearnerState(copy_array(self._parameters), self.encode_state())
 
     def encode_state(self) -> Sequence[Buffer]:
         if not self._step_count:
             return ()
         count = self._step_count.to_bytes(_STEP_COUNT_BYTES, "little")
-        return count, view_bytes(self._state.copy())
+        return count, view_bytes(copy_array(self._state))
 
     def load_state(self, state: LearnerState) -> None:
         """Raise ValueError if `state` is that of another model or optimizer."""

@@ -5,7 +5,7 @@ from numpy.typing import NDArray
 
 from gradmesh.arrays import FloatVector
 from gradmesh.kernels.update_rules import RowSettings, step_rows
-from gradmesh.protocol import TableRows
+from gradmesh.protocol import EncodedRows, TableRows
 
 # From this many rows on, a table of a model with a built-in optimizer is sparse.
 MIN_SPARSE_ROW_COUNT = 1 << 16
@@ -25,9 +25,14 @@ class RowAdagrad:
     def suspend_penalty(self, indexes: NDArray[np.int32], step_count: int) -> None:
         self._step_counts[indexes] = step_count
 
-    def apply_step(self, rows: TableRows, settings: RowSettings) -> None:
-        gradients = np.ascontiguousarray(rows.values, np.float32)
-        step_rows(*self._arrays, np.ascontiguousarray(rows.indexes, np.int64), gradients, settings)
+    def apply_step(self, rows: TableRows | EncodedRows, settings: RowSettings) -> None:
+        indexes = np.ascontiguousarray(rows.indexes, np.int64)
+        if isinstance(rows, EncodedRows) and not rows.is_decoded:
+            step_rows(*self._arrays, indexes, rows.blocks, settings, rows.divisor)
+        else:
+            step_rows(
+                *self._arrays, indexes, np.ascontiguousarray(rows.values, np.float32), settings
+            )
         if settings.l2:
             starts = range(0, row_count := len(self._step_counts), _SWEPT_ROW_COUNT)
             start = starts[settings.step_count % len(starts)]

@@ -69,7 +69,13 @@ from gradmesh.protocol.wire.entries import (
     SignedHeader,
     Validation,
 )
-from gradmesh.protocol.wire.layout import Table, TableRows, VectorLayout, create_vector_layout
+from gradmesh.protocol.wire.layout import (
+    EncodedRows,
+    Table,
+    TableRows,
+    VectorLayout,
+    create_vector_layout,
+)
 from gradmesh.protocol.wire.learning import (
     Gradient,
     GradientTask,
@@ -159,6 +165,7 @@ __all__ = [
     "Compute",
     "Contribution",
     "Counter",
+    "EncodedRows",
     "Entries",
     "Entry",
     "EntryId",

@@ -11,6 +11,7 @@ from dataclasses import replace
 import numpy as np
 
 from gradmesh.arrays import FloatVector, view_bytes
+from gradmesh.buffers import copy_array
 from gradmesh.layout import ParameterLayout
 from gradmesh.optimizers.config import TrainingConfig
 from gradmesh.protocol import (
@@ -80,7 +81,7 @@ class AveragingLearner(LearnerWrapper):
 
     def save_state(self) -> LearnerState:
         state = self._learner.save_state()
-        parts = *state.optimizer_parts, view_bytes(self.average.copy())
+        parts = *state.optimizer_parts, view_bytes(copy_array(self.average))
         return replace(state, optimizer_parts=parts)
 
     def load_state(self, state: LearnerState) -> None:

@@ -11,6 +11,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from gradmesh.arrays import FloatVector
+from gradmesh.buffers import copy_array
 from gradmesh.data.batch import Batch, split_batch
 from gradmesh.data.growing_shard import EventWriter
 from gradmesh.data.validation import Split
@@ -132,7 +133,7 @@ class ScoringLearner:
         rows, scores = self._split.validation_rows, list[FloatVector]()
         # Another model may write to its parameters, as PyTorch's Embedding with max_norm does.
         is_built_in = isinstance(self._trainer, BuiltInTrainer)
-        copy = None if is_built_in else self._get_model().copy()
+        copy = None if is_built_in else copy_array(self._get_model())
         for batch in split_batch(rows, self._batch_size):
             if scores:
                 yield False

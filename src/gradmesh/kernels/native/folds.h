@@ -9,8 +9,6 @@
 #define SUM_LANES 8
 /* The scaled rows' energy, and the unscaled products with themselves and with the model. */
 #define FOLD_SUM_COUNT 3
-/* This many values of a push and of the model fit in the first-level cache. */
-#define FOLD_BUFFER_SIZE 2048
 /* A direction that keeps less of its squared length after orthogonalization is rounding noise. */
 #define MIN_INDEPENDENT_FRACTION 1e-10
 
@@ -203,8 +201,6 @@ KERNEL void fold_rows(
     for (int i = 0; i < FOLD_SUM_COUNT; i++) rows.sums[i] += sums[i];
 }
 
-INLINE ptrdiff_t count_buffered_rows(ptrdiff_t width) { return MAX(1, FOLD_BUFFER_SIZE / width); }
-
 /* Fold `size` values of `share` from `start` on. `model` is optional. `buffer` is zero on entry, and
  * has room for the buffered rows of both. */
 KERNEL void fold_share(
@@ -232,10 +228,10 @@ typedef struct {
 KERNEL void fold_table(
     FoldedRows listed, OtherRows others, Share share, Vector indexes, float *buffer
 ) {
-    int64_t targets[FOLD_BUFFER_SIZE];
-    float scales[FOLD_BUFFER_SIZE];
+    int64_t targets[ROW_BUFFER_SIZE];
+    float scales[ROW_BUFFER_SIZE];
     ptrdiff_t step = count_buffered_rows(listed.width), rank = 0;
-    ptrdiff_t blocks_per_row = listed.width / share.width;
+    double unit = get_power_of_two(-FIXED_POINT_BITS);
     FoldedRows rows = {listed.fold, listed.sums, scales, NULL, targets, 0, listed.width};
     for (ptrdiff_t first = 0; first < indexes.size; first += step) {
         rows.indexes = (UnalignedInt64 *)indexes.data + first;
@@ -248,9 +244,7 @@ KERNEL void fold_table(
                 scales[i] = others.scale;
             }
         }
-        Range blocks = {first * blocks_per_row, (first + rows.count) * blocks_per_row};
-        Vector values = {(char *)buffer, rows.count * rows.width, sizeof(float)};
-        decode_values(blocks, values, share, get_power_of_two(-FIXED_POINT_BITS));
+        decode_rows(buffer, (Range){first, first + rows.count}, rows.width, share, unit);
         fold_rows(rows, (Range){0, rows.count}, buffer, buffer);
     }
 }

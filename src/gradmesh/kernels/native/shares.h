@@ -6,6 +6,8 @@
 #define FIXED_POINT_BITS 36
 #define MAX_SHARE_BITS 56
 #define MAX_SHARE_VALUE 0x1p18
+/* This many values of a push and of the model fit in the first-level cache. */
+#define ROW_BUFFER_SIZE 2048
 
 /* Values beyond the width, in its last group, are zero. */
 #define FOR_BLOCK_GROUPS(i) _Pragma("GCC unroll 4") for (int i = 0; i < count_groups(width); i++)
@@ -191,6 +193,15 @@ INLINE void decode_blocks(Range blocks, Vector target, Share share, double scale
 /* `target` begins with the first of `blocks`. */
 KERNEL void decode_values(Range blocks, Vector target, Share share, double scale) {
     CALL_WITH_WIDTH(share.width, decode_blocks, blocks, target, share, scale);
+}
+
+INLINE ptrdiff_t count_buffered_rows(ptrdiff_t width) { return MAX(1, ROW_BUFFER_SIZE / width); }
+
+/* A row has `width` values, in whole blocks. */
+INLINE void decode_rows(float *target, Range rows, ptrdiff_t width, Share share, double scale) {
+    Range blocks = {rows.first * (width / share.width), rows.end * (width / share.width)};
+    Vector values = {(char *)target, (rows.end - rows.first) * width, sizeof(float)};
+    decode_values(blocks, values, share, scale);
 }
 
 /* `sums` has the products of each lane's values with the multipliers of their blocks. */

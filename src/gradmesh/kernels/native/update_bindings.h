@@ -66,21 +66,44 @@ BIND(subtract_values, "Ff") {
     Py_RETURN_NONE;
 }
 
+/* The numbers are the settings, and the block width and the scale of the optional share. Its rows
+ * are decoded into the first-level cache. `count` has the failed allocations. */
 TASK(step_rows) {
     ptrdiff_t width = vectors[0].size / (vectors[2].size / 2);
     void *values = vectors[0].data, *weighted_steps = vectors[1].data, *states = vectors[2].data;
     SparseTable table = {values, weighted_steps, states, width};
     RowSettings settings = {numbers[0], numbers[1], numbers[2], numbers[3], numbers[4], numbers[5]};
-    step_rows(range, table, (void *)vectors[4].data, (void *)vectors[3].data, settings);
+    Vector indexes = vectors[4];
+    if (!vectors[5].data) {
+        UnalignedFloat *gradients = (void *)vectors[3].data;
+        step_rows(range, table, indexes, gradients ? gradients + range.first * width : NULL, settings);
+        return;
+    }
+    Share share = create_share(vectors[5], indexes.size * width, numbers[6], (Vector){0});
+    ptrdiff_t step = count_buffered_rows(width);
+    float *buffer = malloc(step * width * sizeof(float));
+    totals->count = !buffer;
+    for (ptrdiff_t first = range.first; buffer && first < range.end; first += step) {
+        Range rows = {first, MIN(first + step, range.end)};
+        decode_rows(buffer, rows, width, share, numbers[7]);
+        step_rows(rows, table, indexes, buffer, settings);
+    }
+    free(buffer);
 }
 
-BIND(step_rows, "FFFfinnnnnn") {
+BIND(step_rows, "FFFfibnnnnnnnn") {
     Vector table = vectors[0], weighted_steps = vectors[1], gradients = vectors[3];
     ptrdiff_t row_count = vectors[2].size / 2, count = vectors[4].size;
     REQUIRE(have_float_items(vectors, 4) && row_count && table.size % row_count == 0);
     REQUIRE(!weighted_steps.data || weighted_steps.size == table.size);
     REQUIRE(are_rows_ascending(vectors[4], row_count) && numbers[0] >= 0 && numbers[0] < 0x1p32);
-    REQUIRE(!gradients.data || gradients.size == count * (table.size / row_count));
-    RUN_ITEMS(step_rows, count, ROW_COST_FACTOR * count * (table.size / row_count));
-    Py_RETURN_NONE;
+    ptrdiff_t width = table.size / row_count;
+    REQUIRE(!gradients.data || gradients.size == count * width);
+    if (vectors[5].data) {
+        Share share = create_share(vectors[5], count * width, numbers[6], (Vector){0});
+        if (!share.data) return NULL;
+        REQUIRE(width && width % share.width == 0);
+    }
+    Totals totals = RUN_ITEMS(step_rows, count, ROW_COST_FACTOR * count * width);
+    return totals.count ? PyErr_NoMemory() : Py_NewRef(Py_None);
 }

@@ -140,22 +140,23 @@ INLINE void step_row(
 }
 
 INLINE void step_listed_rows(
-    Range range, SparseTable table, const UnalignedInt64 *indexes, const UnalignedFloat *gradients,
-    RowSettings settings
+    Range range, SparseTable table, Vector rows, const UnalignedFloat *gradients, RowSettings settings
 ) {
+    const UnalignedInt64 *indexes = (void *)rows.data;
     FOR_EACH_INDEX(i, range) {
-        ptrdiff_t later = indexes[MIN(i + PREFETCH_ROWS, range.end - 1)];
+        ptrdiff_t later = indexes[MIN(i + PREFETCH_ROWS, rows.size - 1)];
         __builtin_prefetch(table.states + later);
         for (ptrdiff_t j = 0; j < table.width + 15; j += 16) {
             __builtin_prefetch(table.values + later * table.width + j);
         }
-        if (gradients) step_row(table, indexes[i], gradients + i * table.width, settings);
+        if (gradients) step_row(table, indexes[i], gradients + (i - range.first) * table.width, settings);
         else step_row(table, indexes[i], NULL, settings);
     }
 }
 
+/* `gradients` is optional, and begins with the first row of `range`. */
 KERNEL void step_rows(
-    Range range, SparseTable table, const UnalignedInt64 *indexes, const UnalignedFloat *gradients,
+    Range range, SparseTable table, Vector indexes, const UnalignedFloat *gradients,
     RowSettings settings
 ) {
     /* The usual width gets its own copy of the loop. */

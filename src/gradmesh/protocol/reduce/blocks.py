@@ -10,7 +10,7 @@ from gradmesh.arrays import Buffer, FloatVector
 from gradmesh.kernels.shares import Blocks, count_share_bytes, decode_values, encode_share
 from gradmesh.kernels.sketches import Sketch, sketch_blocks
 from gradmesh.kernels.vectors import compute_magnitude
-from gradmesh.protocol.wire.layout import TableRows, VectorLayout
+from gradmesh.protocol.wire.layout import EncodedRows, TableRows, VectorLayout
 from gradmesh.protocol.wire.settings import MAX_GRADIENT_VALUE, TrackingConfig
 from gradmesh.protocol.wire.vectors import (
     MAX_VECTOR_SHIFT,
@@ -102,14 +102,14 @@ def decode_mean(
     return decode_values(Blocks(vector.share, size, shift=vector.shift), weight, dtype)
 
 
-def decode_rows(vector: Vector, weight: float, dtype: DTypeLike) -> tuple[TableRows, ...]:
+def decode_rows(vector: Vector, weight: float, dtype: DTypeLike) -> tuple[EncodedRows, ...]:
     """Return the tables, as `decode_mean` does the dense part."""
-    return tuple(decode_table(rows, vector.shift, weight, dtype) for rows in vector.tables)
+    return tuple(_decode_table(rows, vector.shift, weight, dtype) for rows in vector.tables)
 
 
-def decode_table(rows: Rows, shift: int, weight: float, dtype: DTypeLike) -> TableRows:
+def _decode_table(rows: Rows, shift: int, weight: float, dtype: DTypeLike) -> EncodedRows:
     blocks = Blocks(rows.share, len(rows.indexes) * rows.width, rows.block_width, None, shift)
-    return TableRows(rows.indexes, decode_values(blocks, weight, dtype).reshape(-1, rows.width))
+    return EncodedRows(rows.indexes, rows.width, blocks, weight, dtype)
 
 
 def list_blocks(vector: Vector, parameter_count: int) -> list[Blocks]:

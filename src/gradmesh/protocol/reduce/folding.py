@@ -2,7 +2,8 @@
 
 import math
 from collections.abc import Sequence
-from typing import NamedTuple
+from itertools import starmap
+from typing import NamedTuple, cast
 
 import numpy as np
 
@@ -16,7 +17,6 @@ from gradmesh.kernels.folds import (
     compute_band_products,
     fold_share,
     fold_table,
-    map_in_threads,
 )
 from gradmesh.kernels.shares import Blocks
 from gradmesh.protocol.reduce.fold_layout import FoldLayout, Segment
@@ -47,12 +47,23 @@ def fold_vectors(
     layout: FoldLayout,
     model_share: Buffer | None = None,
 ) -> list[Fold]:
-    """For a vector that has a worker, the rows that other shards own count as longer."""
+    """For a vector that has a worker, the rows that other shards own count as longer.
+
+    Each vector caches its latest fold, which nobody may change.
+    """
     model = Blocks(model_share, layout.model_size) if model_share else None
 
-    def fold_vector(index: int) -> Fold:
-        vector, worker = vectors[index], workers[index]
+    def get_fold(vector: Vector, worker: int | None) -> Fold:
         worker = worker if worker is not None and worker < layout.owner_count else None
+        cached = vector.__dict__.get("fold")
+        if not (
+            cached and cached[0] is layout and cached[1] is model_share and cached[2] == worker
+        ):
+            cached = layout, model_share, worker, fold_vector(vector, worker)
+            vector.__dict__["fold"] = cached
+        return cast(Fold, cached[-1])
+
+    def fold_vector(vector: Vector, worker: int | None) -> Fold:
         values, blocks = np.zeros(layout.size, np.float32), Blocks(vector.share, layout.dense_size)
         min_energies, squared_length, product = np.zeros((len(layout.groups), BAND_COUNT)), 0.0, 0.0
         for segment, offset, group, rows in layout.parts:
@@ -75,7 +86,7 @@ def fold_vectors(
         length = math.sqrt(squared_length) * unit
         return Fold(values, -product * unit, min_energies.ravel() * unit**2, length)
 
-    return map_in_threads(fold_vector, len(vectors), layout.dense_size)
+    return list(starmap(get_fold, zip(vectors, workers, strict=True)))
 
 
 def _fold_table(

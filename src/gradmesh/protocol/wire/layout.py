@@ -1,13 +1,14 @@
 """Divides a model into its sparse tables, of which only the rows in use travel, and the rest."""
 
-from collections.abc import Sequence
-from functools import lru_cache
-from typing import NamedTuple
+from collections.abc import Iterator, Sequence
+from functools import cached_property, lru_cache
+from typing import Any, NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
+from numpy.typing import DTypeLike, NDArray
 
 from gradmesh.arrays import FloatVector
+from gradmesh.kernels.shares import Blocks, decode_values
 from gradmesh.protocol.wire.settings import TensorProfile
 
 
@@ -30,6 +31,39 @@ class TableRows(NamedTuple):
     values: FloatVector
 
 
+class EncodedRows:
+    """`TableRows` whose `values`, those of `blocks` over `divisor`, are decoded at their first use.
+
+    A built-in step reads `blocks` instead, which saves writing and reading a copy of the table.
+    """
+
+    def __init__(
+        self,
+        indexes: NDArray[np.int64],
+        width: int,
+        blocks: Blocks,
+        divisor: float,
+        dtype: DTypeLike,
+    ) -> None:
+        self.indexes, self.blocks, self.divisor = indexes, blocks, divisor
+        self._width, self._dtype = width, dtype
+
+    @cached_property
+    def values(self) -> FloatVector:
+        return decode_values(self.blocks, self.divisor, self._dtype).reshape(-1, self._width)
+
+    @property
+    def is_decoded(self) -> bool:
+        """If so, `values` may have been overwritten."""
+        return "values" in vars(self)
+
+    def __iter__(self) -> Iterator[Any]:
+        return iter((self.indexes, self.values))
+
+    def _replace(self, values: FloatVector) -> TableRows:
+        return TableRows(self.indexes, values)
+
+
 class VectorLayout(NamedTuple):
     """The *dense part* of a vector is the concatenation of its `dense_slices`."""
 
@@ -47,7 +81,9 @@ class VectorLayout(NamedTuple):
         tables = tuple(TableRows(indexes, matrix[indexes]) for indexes, matrix in pairs)
         return np.concatenate([values[part] for part in self.dense_slices]), tables
 
-    def join_values(self, dense: FloatVector, tables: Sequence[TableRows]) -> FloatVector:
+    def join_values(
+        self, dense: FloatVector, tables: Sequence[TableRows | EncodedRows]
+    ) -> FloatVector:
         """Undo `split_values`."""
         if not self.tables:
             return dense

@@ -11,7 +11,7 @@ from typing import NamedTuple, Protocol
 
 from gradmesh.arrays import Buffer, FloatVector
 from gradmesh.protocol.wire.entries import Hyperparameters, Validation
-from gradmesh.protocol.wire.layout import TableRows
+from gradmesh.protocol.wire.layout import EncodedRows, TableRows
 from gradmesh.protocol.wire.settings import Overrides
 
 
@@ -129,7 +129,7 @@ class Step:
     usage: bytes = b""
     hyperparameters: Hyperparameters | None = None
     absent_shards: Sequence[int] = ()
-    tables: Sequence[TableRows] = ()
+    tables: Sequence[TableRows | EncodedRows] = ()
     overrides: Overrides = field(default_factory=dict)
     shard_factors: Mapping[int, float] = field(default_factory=dict)
 

@@ -11,6 +11,7 @@ from torch import Tensor, nn
 from torch.optim import Optimizer
 
 from gradmesh.arrays import FloatVector
+from gradmesh.buffers import allocate_array
 from gradmesh.errors import InputError
 from gradmesh.training.layout import ParameterLayout, TensorSpec
 
@@ -127,7 +128,7 @@ class FlatModule:
 
     def create_vector(self) -> FloatVector:
         """Return a new vector with the module's values."""
-        return self.store_vector(np.empty(self.layout.parameter_count, np.float32))
+        return self.store_vector(allocate_array(self.layout.parameter_count, np.dtype(np.float32)))
 
     def _locate_attribute(self, path: str) -> tuple[nn.Module, str]:
         """Scripted modules lack `get_submodule`."""
