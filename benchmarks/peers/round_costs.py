@@ -1,10 +1,10 @@
-"""Time each role's computations in a round of `reference`, without a network.
+"""Time each role's computations in a round of a 40M model, without a network.
 
-    taskset -c 0 python -m benchmarks.peers.round_costs full|small
+    taskset -c 0 python -m benchmarks.peers.round_costs full|reference|dense
 
-"full" has 900 workers with one batch a round, and "small" has 48 with four. One worker has the real
-learner. The others' totals have the table rows of their own keys, and random values. Times are the
-least of the repetitions, in milliseconds. Equal digests show that two versions compute equal bits.
+"full" is `reference` with 900 workers and one batch a round. One worker has the real learner. The
+others' totals have the table rows of their own keys, and random values. It prints the least and the
+median time in milliseconds. Equal digests show that two versions compute the same sums.
 """
 
 import argparse
@@ -21,7 +21,7 @@ import numpy as np
 import torch
 from msgspec import msgpack
 
-from benchmarks.peers.models import EMBEDDING_SIZE, SparseModel
+from benchmarks.peers.models import EMBEDDING_SIZE, DenseModel, SparseModel
 from benchmarks.peers.systems.mesh_factory import FactoryModule
 from benchmarks.peers.task import FIELDS, Distribution, Rows
 from benchmarks.peers.workloads import BATCH_SIZE, load_workloads
@@ -66,13 +66,18 @@ KEPT_FRACTION = 0.25
 class Setting(NamedTuple):
     """`group_size` is the number of inputs of the lowest parents."""
 
+    workload_name: str
     worker_count: int
     group_size: int
     batch_count: int
     lookahead_count: int
 
 
-SETTINGS = {"full": Setting(900, 13, 1, 2), "small": Setting(48, 8, 4, 8)}
+SETTINGS = {
+    "full": Setting("reference", 900, 13, 1, 2),
+    "reference": Setting("reference", 48, 8, 4, 8),
+    "dense": Setting("dense", 48, 8, 1, 0),
+}
 
 
 class Job:
@@ -80,18 +85,23 @@ class Job:
 
     def __init__(self, setting: Setting) -> None:
         self.setting, self.seconds = setting, defaultdict[str, list[float]](list)
-        task = load_workloads()["reference"].task
-        self.task = task = dataclasses.replace(task, worker_count=setting.worker_count, seed=1)
+        workload = load_workloads()[setting.workload_name]
+        task = dataclasses.replace(workload.task, worker_count=setting.worker_count, seed=1)
+        self.task, is_dense = task, workload.gradient_seconds is not None
         self.distribution = Distribution(task)
         self.step_count = setting.batch_count * BATCH_SIZE // MINIBATCH_SIZE
         keys = {"rounds": 26, "batch_size": MINIBATCH_SIZE, "local_steps": self.step_count}
         keys["lookahead_steps"] = setting.lookahead_count * BATCH_SIZE // MINIBATCH_SIZE
+        keys |= {"sampling_variance": 0.0} if is_dense else {}
         config = resolve_training_defaults(TrainingConfig(**keys), keys)
-        FactoryModule.create_model = partial(SparseModel, task)
+        FactoryModule.create_model = (
+            partial(DenseModel, task, 0) if is_dense else partial(SparseModel, task)
+        )
         trainer = TorchTrainer(ModelConfig(), partial(FactoryModule, None, None))
         self.read_batch = cache(self._create_batch)
         self.learner = create_learner(trainer, self, 1.0, resolve_gradient_floor(config, [1], ""))
         self.layout, tensors = convert_layout(trainer.layout), []
+        self.noise = np.random.default_rng(0).standard_normal(self.layout.dense_size, "f") * 1e-4
         for tensor in trainer.layout.tensors:
             row_count, width, *_ = *(size for size in tensor.shape if size > 1), 1, 1
             is_table = tensor.name in trainer.layout.sparse_names
@@ -125,16 +135,17 @@ class Job:
         return Batch(inputs, np.empty((MINIBATCH_SIZE, 0), np.int32), labels)
 
 
-def create_push(job: Job, index: int, parent: int, dense: np.ndarray) -> Push:
+def create_push(job: Job, index: int, parent: int) -> Push:
     row_count = BATCH_SIZE * (job.setting.batch_count + job.setting.lookahead_count)
     inputs, _ = job.draw_rows(index, 0, int(KEPT_FRACTION * row_count))
     indexes = np.unique(inputs[:, : len(FIELDS)].astype(np.int64))
     generator = np.random.default_rng(index)
     rows = generator.standard_normal((len(indexes), EMBEDDING_SIZE), np.float32)
     rows *= np.exp(generator.standard_normal((len(indexes), 1), np.float32) - 14)
-    # Each twentieth worker is clipped.
-    values = np.roll(dense, 64 * index) * (-10 if index % 20 == 3 else 1)
-    gradient = Gradient(values, 0.1, job.step_count, tables=[TableRows(indexes, rows)])
+    # Every twentieth worker is clipped.
+    values = np.roll(job.noise, 64 * index) * (-10 if index % 20 == 3 else 1)
+    tables = [TableRows(indexes, rows) for _ in job.layout.tables]
+    gradient = Gradient(values, 0.1, job.step_count, tables=tables)
     learner = SimpleNamespace(compute_gradient=lambda _: gradient)
     task = GradientTask(0, job.step_count, 0)
     contribution, _ = compute_contribution(learner, task, index, job.context)
@@ -143,25 +154,24 @@ def create_push(job: Job, index: int, parent: int, dense: np.ndarray) -> Push:
     return Push(EntryId(), (envelope,), contribution.vector)
 
 
-def reduce_pushes(job: Job, role: str, pushes: Sequence[Push]) -> Push | Entry:
-    """The first push is the parent's own. A copy of another has no cached digest or indexes."""
-    (own, *others), signer = pushes, KeyedHashSigner(pushes[0].sender)
-    others = [msgpack.decode(msgpack.encode(push), type=Push) for push in others]
+def receive_pushes(job: Job, role: str, pushes: Sequence[Push]) -> list[Push]:
+    """The first push is the parent's own. The copies have nothing cached."""
+    own, *others = (msgpack.decode(msgpack.encode(push), type=Push) for push in pushes)
+    arguments = own.sender, job.context, KeyedHashSigner(own.sender)
     for push in others:
-        job.time_call(
-            f"{role}: verify one input", verify_push, push, own.sender, job.context, signer
-        )
-    if role == "root":
-        return job.time_call("root: entry", create_entry, [own, *others], job.context, None).entry
-    return sign_sum(
-        job.time_call(f"{role}: sum", compute_sum, [own, *others], job.context).push, signer
-    )
+        job.time_call(f"{role}: one input's arrival", verify_push, push, *arguments)
+    return [own, *others]
+
+
+def sum_pushes(job: Job, role: str, pushes: Sequence[Push]) -> Push:
+    inputs = receive_pushes(job, role, pushes)
+    result = job.time_call(f"{role}: the sum", compute_sum, inputs, job.context)
+    return sign_sum(result.push, KeyedHashSigner(pushes[0].sender))
 
 
 def time_parents(job: Job, repeat_count: int) -> Entry:
-    dense = np.random.default_rng(0).standard_normal(job.layout.dense_size, np.float32) * 1e-4
-    create, size = partial(create_push, job, dense=dense), job.setting.group_size
-    inputs = [create(0, 0)]
+    create, size = partial(create_push, job), job.setting.group_size
+    sums = [create(0, 0)]
     for site in range(SITE_COUNT):
         head, *others = (index for index in job.task.get_site_workers(site) if index)
         pushes = [create(head, 0)]
@@ -170,44 +180,45 @@ def time_parents(job: Job, repeat_count: int) -> Entry:
         else:
             for first, *leaves in (others[i : i + size] for i in range(0, len(others), size)):
                 group = [create(first, head), *(create(index, first) for index in leaves)]
-                pushes.append(reduce_pushes(job, "aggregator", group))
-        inputs.append(reduce_pushes(job, "head", pushes))
-    entry, *_ = (reduce_pushes(job, "root", inputs) for _ in range(repeat_count))
+                pushes.append(sum_pushes(job, "aggregator", group))
+        sums.append(sum_pushes(job, "head", pushes))
+    for _ in range(repeat_count):
+        inputs = receive_pushes(job, "root", sums)
+        entry, _ = job.time_call("root: the entry", create_entry, inputs, job.context, None)
     return entry
 
 
-def time_worker(job: Job, entry: Entry, repeat_count: int) -> None:
+def time_gradients(job: Job, repeat_count: int) -> None:
+    """An untrained model would keep twice the rows."""
     learner, cursor = job.learner, 0
     for position in range(WARMUP_ROUND_COUNT):
         gradient = learner.compute_gradient(GradientTask(cursor, 8, position))
         learner.apply_step(Step(gradient.values, position, cursor, tables=gradient.tables))
         cursor = gradient.next_step_index
-    owner = SimpleNamespace(parameter_count=job.layout.parameter_count, dtype="<f4")
-    item = SimpleNamespace(step_index=0, update=StepUpdate(WARMUP_ROUND_COUNT, (), {}))
-    for _ in range(repeat_count + 1):
+    calibrating = dataclasses.replace(job.context, clip_state=ClipState())
+    contexts = {"gradient and total": job.context, "the same with a calibration": calibrating}
+    for name, context in [*contexts.items()] * repeat_count:
         for index in range(cursor, cursor + 4 * job.step_count):
             job.read_batch(index)
-        task = GradientTask(cursor, job.step_count, WARMUP_ROUND_COUNT)
-        contribution, lookahead = job.time_call(
-            "worker: gradient and total", compute_contribution, learner, task, 0, job.context
-        )
-        while job.time_call("worker: part of the lookahead", lookahead.compute_part):
+        arguments = learner, GradientTask(cursor, job.step_count, WARMUP_ROUND_COUNT), 0, context
+        contribution, lookahead = job.time_call(f"worker: {name}", compute_contribution, *arguments)
+        while lookahead and job.time_call("worker: a lookahead's part", lookahead.compute_part):
             pass
         cursor = contribution.total.next_step_index
-    del job.seconds["worker: gradient and total"][0]
-    context = dataclasses.replace(job.context, clip_state=ClipState())
+
+
+def time_steps(job: Job, entry: Entry, repeat_count: int) -> None:
+    owner = SimpleNamespace(parameter_count=job.layout.parameter_count, dtype="<f4")
+    item = SimpleNamespace(step_index=0, update=StepUpdate(WARMUP_ROUND_COUNT, (), {}))
+
+    def apply_entry(copy: Entry) -> None:
+        job.learner.apply_step(replica._create_step(copy, item, owner))
+
     for _ in range(repeat_count):
-        name = "worker: the same with a calibration"
-        job.time_call(name, compute_contribution, learner, task, 0, context)
-    state = job.time_call("worker: copy of the state", learner.save_state)
-    for _ in range(repeat_count):
-        learner.load_state(state)
         copy = msgpack.decode(msgpack.encode(entry), type=Entry)
         job.time_call("worker: digests of the total", getattr, copy.vector, "digest")
-        job.time_call(
-            "worker: decoding and step",
-            lambda copy=copy: learner.apply_step(replica._create_step(copy, item, owner)),
-        )
+        job.time_call("worker: decoding and step", apply_entry, copy)
+        job.time_call("worker: copy for a checkpoint", job.learner.save_state)
 
 
 def run_benchmark() -> None:
@@ -218,12 +229,11 @@ def run_benchmark() -> None:
     torch.set_num_threads(len(os.sched_getaffinity(0)))
     job = Job(SETTINGS[arguments.setting])
     entry = time_parents(job, arguments.repeats)
-    time_worker(job, entry, arguments.repeats)
+    time_gradients(job, arguments.repeats)
+    time_steps(job, entry, arguments.repeats)
     for name, seconds in job.seconds.items():
-        print(f"{name:40}{1000 * min(seconds):8.1f}{1000 * np.median(seconds):8.1f}")
-    print(
-        f"total: {len(entry.vector.tables[0].indexes)} rows, digest {entry.vector.digest[:8].hex()}"
-    )
+        print(f"{name:36}{1000 * min(seconds):7.1f}{1000 * np.median(seconds):7.1f}")
+    print(f"total: {entry.vector.byte_count} bytes, digest {entry.vector.digest[:8].hex()}")
 
 
 if __name__ == "__main__":

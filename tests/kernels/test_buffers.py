@@ -5,6 +5,9 @@ import pytest
 
 from gradmesh.arrays import view_bytes
 from gradmesh.buffers import MIN_POOLED_BYTES, allocate_array
+from gradmesh.optimizers import Optimizer
+from gradmesh.training.layout import ParameterLayout, TensorSpec
+from tests.optimizers.steps import create_config
 
 VIEWS = [
     lambda array: array[5:][1:].reshape(-1, 1),
@@ -26,3 +29,13 @@ def test_memory_is_reused_only_after_its_last_view(monkeypatch, create_view):
     assert other.ctypes.data != address
     del view
     assert allocate().ctypes.data == address
+
+
+def test_a_checkpoint_reuses_the_memory_of_the_previous_one(monkeypatch):
+    monkeypatch.setattr("gradmesh.buffers._free_blocks", free_blocks := {})
+    layout = ParameterLayout([TensorSpec("weights", (MIN_POOLED_BYTES,))])
+    optimizer = Optimizer(layout, create_config(), np.ones(MIN_POOLED_BYTES, np.float32))
+    address = optimizer.save_state().parameters.ctypes.data
+    assert len(free_blocks) == 1
+    copy = optimizer.save_state().parameters
+    assert copy.ctypes.data == address and copy.all() and not free_blocks

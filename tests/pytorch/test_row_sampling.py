@@ -80,7 +80,7 @@ class KeyedNetwork(nn.Module):
 
 
 def create_keyed_learner(has_late_table=False, convert_module=lambda module: module, **settings):
-    """A gradient of 8 minibatches has four times the rows of the pilot."""
+    """A gradient of 8 minibatches has eight times the rows of the pilot."""
     encoding, modules = create_encoding(), []
     batches = [create_batch(encoding, 512, 0.03, seed) for seed in range(8)]
 

@@ -1,12 +1,15 @@
 """Measures a shard's present label rate, and the rate that the model predicts, for the clip."""
 
 import math
+from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import replace
+from functools import partial
 
 import numpy as np
 
 from gradmesh.arrays import FloatVector
+from gradmesh.buffers import copy_array
 from gradmesh.data.batch import Batch, BatchSource
 from gradmesh.protocol import Gradient
 from gradmesh.training.built_in import BuiltInTrainer
@@ -18,9 +21,12 @@ _LOSS_TOLERANCE = 0.05
 
 
 class LabelCounter:
-    """A `BatchSource` that counts the labels of the minibatches of another."""
+    """A `BatchSource` that counts the labels of the minibatches of another.
 
-    def __init__(self, batch_source: BatchSource, trainer: Trainer) -> None:
+    Without `trainer`, a gradient keeps its own predicted rate.
+    """
+
+    def __init__(self, batch_source: BatchSource, trainer: Trainer | None) -> None:
         self._batch_source, self._trainer = batch_source, trainer
         self._batch: Batch | None = None
         # The rows, their weights, and the weights and squared weights of the positive ones.
@@ -44,10 +50,11 @@ class LabelCounter:
             return gradient
         if positive_weight**2 > _RETAINED_POSITIVE_COUNT * squared_weight:
             self._sums *= _RETAINED_POSITIVE_COUNT * squared_weight / positive_weight**2
-        predicted_rate = 0.0
-        # A ranking loss needs both labels.
-        with suppress(Exception):
-            predicted_rate = compute_predicted_rate(self._trainer, parameters, self._batch)
+        predicted_rate = gradient.predicted_rate
+        if self._trainer is not None:
+            # A ranking loss needs both labels.
+            with suppress(Exception), np.errstate(all="ignore"):
+                predicted_rate = compute_predicted_rate(self._trainer, parameters, self._batch)
         return replace(
             gradient,
             predicted_rate=predicted_rate,
@@ -56,19 +63,29 @@ class LabelCounter:
         )
 
 
-@np.errstate(all="ignore")
 def compute_predicted_rate(trainer: Trainer, parameters: FloatVector, batch: Batch) -> float:
-    """Return 0 unless the loss is the log loss, whose positive rows may have a class weight."""
     if not isinstance(trainer, LossProvider):
         return 0.0
     if isinstance(trainer, BuiltInTrainer):
-        scores, class_weight = trainer.predict(parameters, batch), 1.0
-    else:
-        # A PyTorch module may write to its weights in any mode, as Embedding's max_norm does.
-        scores = trainer.predict(model := parameters.copy(), batch).astype(float)
+        return calibrate_scores(trainer.predict(parameters, batch), batch)
+    # A custom model may write to its weights.
+    scores = trainer.predict(model := copy_array(parameters), batch)
+    return calibrate_scores(scores, batch, partial(trainer.compute_loss, model))
+
+
+@np.errstate(all="ignore")
+def calibrate_scores(
+    scores: FloatVector, batch: Batch, compute_loss: Callable[[Batch], float] | None = None
+) -> float:
+    """Return the label rate for which the `scores` of `batch` are optimal.
+
+    It is 0 unless `compute_loss` is the log loss, whose positive rows may have a class weight.
+    """
+    scores, class_weight = scores.astype(float), 1.0
+    if compute_loss:
         weights = 1 if batch.weights is None else batch.weights
         negative_weight, class_weight = (
-            trainer.compute_loss(model, replace(batch, labels=np.full_like(batch.labels, label)))
+            compute_loss(replace(batch, labels=np.full_like(batch.labels, label)))
             / -np.mean(weights * np.log(probabilities))
             for label, probabilities in enumerate((1 - scores, scores))
         )

@@ -7,6 +7,7 @@ from typing import Protocol, cast, runtime_checkable
 import numpy as np
 
 from gradmesh.arrays import FloatVector
+from gradmesh.buffers import copy_array
 from gradmesh.data.batch import Batch, BatchSource, split_batch
 from gradmesh.data.validation import Split
 from gradmesh.optimizers import Optimizer
@@ -48,7 +49,10 @@ class LearnerProvider(Protocol):
         config: TrainingConfig,
         has_sparse_tables: bool = True,
     ) -> Learner:
-        """The caller removes the validation rows from `batch_source`, and computes their loss."""
+        """The caller removes the validation rows from `batch_source`, and computes their loss.
+
+        The learner sets `Gradient.predicted_rate` itself.
+        """
         ...
 
 
@@ -71,7 +75,8 @@ def create_learner(
         has_sparse_tables: False for a manifest without any, as that of an earlier release.
     """
     split = cast(Split, batch_source) if training_config.validation_fraction else None
-    source = TaskSource(counter := LabelCounter(batch_source, trainer), training_config.batch_size)
+    counter = LabelCounter(batch_source, None if isinstance(trainer, LearnerProvider) else trainer)
+    source = TaskSource(counter, training_config.batch_size)
     if isinstance(trainer, LearnerProvider):
         learner = trainer.create_learner(
             source, objective_weight, training_config, has_sparse_tables
@@ -115,7 +120,7 @@ class _Validator:
     @np.errstate(over="ignore", invalid="ignore")
     def _compute_mean_loss(self, parameters: FloatVector, batches: list[Batch]) -> float:
         # A PyTorch module may write to its weights in any mode, as Embedding's max_norm does.
-        model, trainer = parameters.copy(), self._trainer
+        model, trainer = copy_array(parameters), self._trainer
         # The log loss of `predict` would misjudge a trainer with a weighted loss.
         if isinstance(trainer, LossProvider):
             losses = [trainer.compute_loss(model, batch) for batch in batches]

@@ -1,7 +1,7 @@
 """The `Learner` of a `TorchTrainer`."""
 
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager, nullcontext
+from contextlib import contextmanager, nullcontext, suppress
 from dataclasses import replace
 from functools import partial
 from typing import Any
@@ -15,6 +15,8 @@ from gradmesh.optimizers import Optimizer
 from gradmesh.optimizers.schedule import compute_learning_rate, compute_penalty_factor
 from gradmesh.protocol import Gradient, GradientTask, LearnerState, Step, override_table
 from gradmesh.training.config import TrainingConfig
+from gradmesh.training.label_rates import calibrate_scores
+from gradmesh.training.objective import compute_probabilities
 from gradmesh.training.pytorch.flat_module import FlatModule, find_embeddings, has_gradient_hooks
 from gradmesh.training.pytorch.gradients import UsedRows
 from gradmesh.training.pytorch.replica import Replica
@@ -106,13 +108,14 @@ class BuiltInReplica(Replica):
 
 
 class ModuleLearner:
-    """`run_backward` sets the gradients of a batch, and returns its loss."""
+    """`compute_loss` gets the result of `compute_logits`, and a batch with their labels."""
 
     def __init__(
         self,
         replica: Replica,
         batch_source: BatchSource,
-        run_backward: Callable[[FlatModule, Batch], Tensor | float],
+        compute_logits: Callable[[FlatModule, Batch], Tensor],
+        compute_loss: Callable[[Tensor, Batch], Tensor],
         l2: float,
         objective_weight: float,
         config: TrainingConfig,
@@ -123,7 +126,8 @@ class ModuleLearner:
         self._sampled_backward = sampled_backward
         self._replica = replica
         self._time_limit = TimeLimit(batch_source)
-        self._run_backward = run_backward
+        self._compute_logits, self._compute_loss = compute_logits, compute_loss
+        self._predicted_rate = 0.0
         self._l2 = l2
         self._weight = objective_weight
         self._config = config
@@ -156,7 +160,7 @@ class ModuleLearner:
         gradient = replica.create_gradient(edits, loss + penalty, end_index, self._weight)
         # The sum is as large as the model, and would otherwise be kept until the step.
         replica.gradient_sum.clear_sum()
-        return gradient
+        return replace(gradient, predicted_rate=self._predicted_rate)
 
     def apply_step(self, step: Step) -> None:
         if self._replica.needs_body(step):
@@ -197,7 +201,9 @@ class ModuleLearner:
             (self._config.seed, task.step_index),
         )
         add_gradients = partial(gradient_sum.add_gradients, parameters, may_keep=True)
-        if self._sampled_backward and batches:
+        self._predicted_rate = 0.0
+        # Without positive rows, the sampling would keep most rows.
+        if self._sampled_backward and batches and not task.has_zero_labels:
             flat_module.seed_generators(*seed)
             if (
                 loss := self._sampled_backward.run_passes(
@@ -213,6 +219,16 @@ class ModuleLearner:
         flat_module.seed_generators(*seed)
         losses = []
         for batch in self._time_limit.iterate_batches(batches):
-            losses.append(self._run_backward(flat_module, batch))
+            logits = self._compute_logits(flat_module, batch)
+            torch.autograd.backward(batch_loss := self._compute_loss(logits, batch))
+            losses.append(batch_loss.detach())
             add_gradients()
+            if task.has_zero_labels:
+                # A ranking loss needs both labels.
+                with suppress(Exception), torch.no_grad():
+                    self._predicted_rate = self._calibrate_logits(logits.detach().float(), batch)
         return float(sum(losses)) / max(len(losses), 1)
+
+    def _calibrate_logits(self, logits: Tensor, batch: Batch) -> float:
+        scores = compute_probabilities(logits.numpy(force=True))
+        return calibrate_scores(scores, batch, lambda rows: float(self._compute_loss(logits, rows)))

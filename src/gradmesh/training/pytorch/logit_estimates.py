@@ -16,7 +16,7 @@ from gradmesh.data.batch import Batch, slice_batch
 from gradmesh.training.pytorch.flat_module import find_embeddings
 from gradmesh.training.pytorch.output_check import suspend_compiler
 
-_PILOT_ROW_COUNT = 1024
+_PILOT_ROW_COUNT = 512
 _FEATURE_COUNT = 256
 # Relative to each feature's sum of squares.
 _RIDGE = 0.01

@@ -130,7 +130,8 @@ class TorchTrainer:
             self.layout if has_sparse_tables else ParameterLayout(self.layout.tensors)
         )
         replica = self._create_replica(flat_module, config)
-        arguments = batch_source, self._run_backward, self._l2, objective_weight, config
+        passes = _compute_logits, self._compute_batch_loss
+        arguments = batch_source, *passes, self._l2, objective_weight, config
         return ModuleLearner(
             replica,
             *arguments,
@@ -164,14 +165,15 @@ class TorchTrainer:
         # A forward pass in training mode writes to buffers.
         flat_module.bind_vector(parameters.copy())
         flat_module.module.train()
-        loss = self._run_backward(flat_module, batch)
+        loss = self._compute_batch_loss(_compute_logits(flat_module, batch), batch)
+        torch.autograd.backward(loss)
         penalty, gradient = L2Penalty(self.layout, self._l2).compute_gradient(parameters)
         views = flat_module.split_tensor(torch.from_numpy(gradient))
         for tensor, view in zip(flat_module.get_tensors(), views, strict=True):
             if tensor.grad is not None:
                 view += tensor.grad.cpu()
                 tensor.grad = None
-        return float(loss) + penalty, gradient
+        return loss.item() + penalty, gradient
 
     def compute_loss(self, parameters: FloatVector, batch: Batch) -> float:
         """Return `loss_function` in evaluation mode, without the regularizer."""
@@ -246,12 +248,6 @@ class TorchTrainer:
             return None
         compute_logits = partial(_compute_logits, flat_module)
         return SampledBackward(flat_module.module, compute_logits, config.sampling_variance)
-
-    def _run_backward(self, flat_module: FlatModule, batch: Batch) -> Tensor | float:
-        """Set the gradients and return the loss."""
-        loss = self._compute_batch_loss(_compute_logits(flat_module, batch), batch)
-        torch.autograd.backward(loss)
-        return loss.detach()
 
     def _compute_batch_loss(self, logits: Tensor, batch: Batch) -> Tensor:
         labels = torch.tensor(batch.labels, device=logits.device)
