@@ -2,18 +2,20 @@
 
 import dataclasses
 import math
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from gradmesh.protocol import Gradient, TensorProfile
+from gradmesh.protocol.reduce import folding
 from gradmesh.protocol.reduce.blocks import encode_parts
 from gradmesh.protocol.reduce.calibration import check_calibration, create_calibration
 from gradmesh.protocol.reduce.fold_layout import get_fold_layout
 from gradmesh.protocol.reduce.folding import fold_vectors
 from gradmesh.simulation.attacks.shapes import create_fold_map
-from tests.protocol.parents import CONTEXT, create_context
+from tests.protocol.parents import CONTEXT, create_context, list_inputs, sum_pushes, verify_child
 
 ROW_COUNT, WIDTH, FREQUENT_ROWS = 30_000, 4, [5, 29_999]
 OWNED_ROWS = np.array([9], "<i4").tobytes(), b""
@@ -104,3 +106,22 @@ def test_a_calibration_does_not_grow_with_a_sparse_table():
         check_calibration(calibration, 1, get_fold_layout(context))
         sizes.append(len(calibration.share) + len(calibration.model_share))
     assert sizes[0] == sizes[1] < 80_000
+
+
+def test_a_sum_folds_only_the_pushes_that_its_parent_has_not_verified(monkeypatch):
+    expected = sum_pushes(list_inputs(range(1, 6), 0))
+    own, *others = list_inputs(range(1, 6), 0)
+    for push in others:
+        verify_child(push, 1)
+    monkeypatch.setattr(folding, "fold_share", spy := Mock(wraps=folding.fold_share))
+    assert sum_pushes([own, *others]) == expected and spy.call_count == 1
+
+
+def test_a_cached_fold_is_not_used_for_another_model_or_worker():
+    context = create_model_context(True)
+    values, layout = np.ones(context.parameter_count, np.float32), get_fold_layout(context)
+    vector = encode_parts(*context.layout.split_values(values), context.layout, [16, 16])
+    first, second = (calibrate_model(factor * values, context).model_share for factor in (1, 2))
+    for model_share, worker in [(None, 0), (first, 0), (second, 0), (second, 1), (second, None)]:
+        (fold,) = fold_vectors([vector], [worker], layout, model_share)
+        np.testing.assert_equal(fold, fold_values(values, context, model_share, worker))

@@ -383,6 +383,12 @@ def _measure_inputs(
     return update, whole, decayed
 
 
+def prepare_clip(push: Push, context: RoundContext) -> None:
+    """Fold a valid push while others are missing, so that `compute_clip` finds that result."""
+    if push.vector and context.settings.influence.enabled and context.roster.attacker_count:
+        _fold_inputs([ClipInput(push.vector, push.weights)], context)
+
+
 def _fold_inputs(inputs: Sequence[ClipInput], context: RoundContext) -> list[Fold]:
     vectors = [item.vector for item in inputs if isinstance(item.vector, Vector)]
     if not vectors:

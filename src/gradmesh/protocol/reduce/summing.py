@@ -26,7 +26,7 @@ from gradmesh.protocol.reduce.calibration import (
     remove_sampling_error,
 )
 from gradmesh.protocol.reduce.clip_state import ClipSummary
-from gradmesh.protocol.reduce.clipping import compute_clip, create_clip_input
+from gradmesh.protocol.reduce.clipping import compute_clip, create_clip_input, prepare_clip
 from gradmesh.protocol.reduce.context import RoundContext
 from gradmesh.protocol.reduce.fold_layout import get_fold_layout
 from gradmesh.protocol.reduce.summaries import (
@@ -53,7 +53,8 @@ class RoundTotal(NamedTuple):
 def check_push(push: Push, context: RoundContext) -> None:
     """Raise ValueError for a push that no honest worker sends.
 
-    Without the defence, a wrong checksum fails the audit of the round instead.
+    Without the defence, a wrong checksum fails the audit of the round instead. With it, the vector
+    of a valid push caches its fold.
     """
     vector, count, settings = push.vector, context.parameter_count, context.settings
     vote_count = len(push.envelopes)
@@ -85,6 +86,7 @@ def check_push(push: Push, context: RoundContext) -> None:
     if not is_conserved(push, checksum):
         raise ValueError("a push is not the sum of the totals that it lists")
     check_summaries(push, context)
+    prepare_clip(push, context)
 
 
 def compute_sum(pushes: Sequence[Push], context: RoundContext) -> Sum:
