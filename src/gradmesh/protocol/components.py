@@ -16,7 +16,7 @@ from gradmesh.protocol.overlay.downloads import CheckpointDownloader
 from gradmesh.protocol.overlay.gossip import Gossip
 from gradmesh.protocol.overlay.links import LinkTable
 from gradmesh.protocol.overlay.notices import NoticeBoard
-from gradmesh.protocol.overlay.rejoining import CatchUpMonitor, RejoinRequest
+from gradmesh.protocol.overlay.rejoining import CatchUpMonitor, NewestHeader, RejoinRequest
 from gradmesh.protocol.overlay.replication import Replicator
 from gradmesh.protocol.overlay.stripes import StripeExchange
 from gradmesh.protocol.overlay.timeouts import Timeouts
@@ -78,7 +78,7 @@ class Components:
         self.notices = NoticeBoard(index, signer)
         self.completion = Completion(job_log, store, files, self.notices, network, emit)
         self.timeouts, self.rejoin = Timeouts(network), RejoinRequest(network)
-        self.catch_up = CatchUpMonitor()
+        self.catch_up, self.newest = CatchUpMonitor(), NewestHeader(self.log, verifier)
         self.checker = SumChecker(index, signer, incarnation, links, emit)
         self.election = Election(
             index, incarnation, verifier, state.hard_state.certificate, network.link_timeout_seconds
@@ -91,6 +91,7 @@ class Components:
             self.log,
             self._gossip,
             Replicator(self.log, store, links, vectors, files.digests, job_log.get_base, emit),
+            self.newest,
             vectors,
             self.checker,
             self.waits,

@@ -9,6 +9,7 @@ from gradmesh.protocol.consensus.log import ReplicatedLog
 from gradmesh.protocol.overlay.copies import VectorExchange
 from gradmesh.protocol.overlay.gossip import Gossip
 from gradmesh.protocol.overlay.links import Link, LinkTable
+from gradmesh.protocol.overlay.rejoining import NewestHeader
 from gradmesh.protocol.overlay.replication import Replicator
 from gradmesh.protocol.overlay.timeouts import Timeouts
 from gradmesh.protocol.reduce.checks import SumChecker
@@ -28,6 +29,7 @@ class Outbox:
     log: ReplicatedLog
     gossip: Gossip
     replicator: Replicator
+    newest: NewestHeader
     vectors: VectorExchange
     checker: SumChecker
     waits: WaitReport
@@ -59,11 +61,11 @@ class Outbox:
             is_behind=is_behind,
             missing_checkpoints=missing_checkpoints,
         )
-        offered = state, subtree, log.public_head
+        offered = state, subtree, log.public_head, self.newest.signed
         if self.gossip.poll(state, now) or offered != self._offered:
             self._offered = offered
             links.mark_due(links.live_links)
-        self.replicator.select_source(router.parent, now, is_waiting=self.waits.is_waiting)
+        self.replicator.select_source(router, now, is_waiting=self.waits.is_waiting)
         self.vectors.update_requests(router.parent, now)
         links.probe_unacknowledged_links(now)
         for link in list(links.due_links):
@@ -96,6 +98,8 @@ class Outbox:
         link.offer_message("state", state, state)
         self.gossip.offer_notices(link)
         if link.state.is_pulling and link in self.links.live_links:
+            if roles.inbox.context.has_large_vectors:
+                self.newest.offer_header(link)
             self.replicator.offer_entries(
                 link,
                 is_root=link.peer in roles.copy_receivers,

@@ -95,6 +95,8 @@ class Receiver:
                 self._rounds.handle_amendments(message.signed_amendments, now)
             case messages.TermCertificate():
                 parts.election.receive_certificate(message)
+                if message.handover and self._rounds.roles.inbox.context.has_large_vectors:
+                    parts.newest.receive_header(message.handover)
             case messages.ViewChanges():
                 parts.election.receive_requests(message.envelopes)
             case messages.Notices():

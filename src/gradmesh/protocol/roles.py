@@ -78,6 +78,7 @@ class TermRoles:
         cosigners = roster.list_cosigners(self.term)
         self.copy_receivers = cosigners if self.term and context.has_large_vectors else []
         self._copied: Vector | None = None
+        self._previous_vector: Vector | None = None
         self._relay = ProposalRelay(cosigners, self.router, links)
         self.leader: Leader | None = None
         self.cosigner: Cosigner | None = None
@@ -123,11 +124,8 @@ class TermRoles:
         return self.leader is not None and self.leader.closed_at < math.inf
 
     def start_round(self, context: RoundContext, now: float) -> None:
-        if vector := self.inbox.own_vector:
-            # This copy pays for TCP's slow start, which the next term would otherwise wait for.
-            for link in self.router.take_cold_links():
-                self._vectors.offer_copy(link, vector)
-                self._links.mark_due([link])
+        if self.copy_receivers:
+            self._previous_vector = self.inbox.own_vector or self._previous_vector
         self.inbox.start_round(context, now)
         self._avoid_workers(context, context.clip_state.barred_mask | self.inbox.pinned_mask)
         if self.inbox.pinned_mask >> self._index & 1:
@@ -185,6 +183,11 @@ class TermRoles:
             self.aggregator.poll(subtree, now)
         if self.copy_receivers:
             self._copy_input()
+        if self._previous_vector:
+            # This copy pays for TCP's slow start, which the next term would otherwise wait for.
+            for link in self.router.take_cold_links():
+                self._vectors.offer_copy(link, self._previous_vector)
+                self._links.mark_due([link])
         if self.cosigner:
             self.cosigner.poll(self.inbox.context)
 

@@ -148,6 +148,7 @@ class RoundKeeper:
             now,
             is_fetching_base=self.follower.is_fetching_base,
             is_catching_up=parts.catch_up.is_gaining,
+            is_rejoining=parts.newest.is_rejoining(parts.index, replica.index, self.roles.term),
         )
         if parts.is_over and (replica.is_current or training.is_stalled):
             parts.completion.read_result()

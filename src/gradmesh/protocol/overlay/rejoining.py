@@ -1,8 +1,14 @@
-"""When a connected worker that the steps lack needs the rounds to be slowed for it."""
+"""How far a connected worker that the steps lack is behind, and when the rounds slow for it."""
 
 import math
 
+from gradmesh.protocol.consensus.certificates import Verifier, get_certified_term
+from gradmesh.protocol.consensus.log import ReplicatedLog
+from gradmesh.protocol.overlay.links import Link
 from gradmesh.protocol.overlay.replication import MAX_BATCH_COUNT
+from gradmesh.protocol.wire.entries import EntryId, SignedHeader
+from gradmesh.protocol.wire.masks import decode_mask
+from gradmesh.protocol.wire.messages import TermCertificate
 from gradmesh.protocol.wire.settings import NetworkConfig
 
 # A worker that is as fast as the others has caught up by itself after this many liveness timeouts.
@@ -13,6 +19,48 @@ _MIN_GAIN = 0.25
 _BACKLOG_NOISE_COUNT = 2 * MAX_BATCH_COUNT
 # With fewer rounds left, the job might end before the worker has its weight back.
 _MIN_REMAINING_ROUNDS = 256
+
+
+class NewestHeader:
+    """The job's newest header, which overtakes the large entries that a subtree still lacks.
+
+    It is certified, so no ancestor can keep a worker from its gradients with a false head.
+    """
+
+    def __init__(self, log: ReplicatedLog, verifier: Verifier) -> None:
+        self._log = log
+        self._verifier = verifier
+        self.signed: SignedHeader | None = None
+
+    def receive_header(self, signed: SignedHeader) -> None:
+        is_newest = not self.signed or signed.id.is_newer_than(self.signed.id)
+        if is_newest and _is_far_ahead(signed.id, self._log.head):
+            self._verifier.verify_header(signed)
+            self.signed = signed
+
+    def offer_header(self, link: Link) -> None:
+        log, signed = self._log, self.signed
+        if not (signed and signed.id.is_newer_than(log.public_head)):
+            index = log.public_head.index
+            signed = log.get_item(index).signed if index > log.base.index else None
+        if signed and _is_far_ahead(signed.id, link.head):
+            link.offer_message("newest", signed.id, TermCertificate(signed))
+
+    def is_rejoining(self, index: int, applied_index: int, term: int) -> bool:
+        """Return whether the step of that entry lacks worker `index`, which has yet to apply it.
+
+        The header counts only in its term, because a failover can replace its entry.
+        """
+        if not (signed := self.signed) or applied_index >= signed.id.index:
+            return False
+        round_sum = signed.header.round_sum
+        is_absent = not (round_sum and decode_mask(round_sum.contributors) >> index & 1)
+        return is_absent and get_certified_term(TermCertificate(signed)) == term
+
+
+def _is_far_ahead(entry: EntryId, head: EntryId) -> bool:
+    """Every worker lacks one entry for a part of each round."""
+    return entry.index > head.index + 1 and entry.is_newer_than(head)
 
 
 class CatchUpMonitor:

@@ -10,6 +10,7 @@ from gradmesh.errors import GradmeshError
 from gradmesh.protocol.consensus.log import LogItem, ReplicatedLog, read_entry
 from gradmesh.protocol.overlay.copies import VectorExchange
 from gradmesh.protocol.overlay.links import Link, LinkTable
+from gradmesh.protocol.overlay.routes import Router
 from gradmesh.protocol.wire.actions import ActionSink, Compute
 from gradmesh.protocol.wire.entries import CheckpointId, Entry, EntryId
 from gradmesh.protocol.wire.messages import CheckpointOffer, Entries
@@ -17,6 +18,8 @@ from gradmesh.protocol.wire.records import Store
 
 # A worker on a narrow link gets a batch again from each new parent, until one has arrived whole.
 MAX_BATCH_COUNT = 16
+# A large entry gets this many link timeouts to arrive through the tree of a site.
+_LOCAL_WAIT_TIMEOUTS = 3
 
 
 def try_read_entries(store: Store, items: list[LogItem]) -> tuple[Entry, ...]:
@@ -64,19 +67,27 @@ class Replicator:
         self._announced_indexes: dict[Link, int] = {}
         self._selected_times: dict[Link, float] = {}
         self._source_head = log.head
+        self._remote_wait = log.head, math.inf
         self.source: Link | None = None
 
-    def select_source(self, parent: Link | None, now: float, *, is_waiting: bool) -> None:
+    def select_source(self, router: Router, now: float, *, is_waiting: bool) -> None:
         """Pull from one neighbor at a time, so that no entry arrives many times.
 
         A parent will soon have what the others have, unless they are children or the job waits.
         """
-        links, head, previous = self._links, self._log.head, self.source
+        links, head, previous, parent = self._links, self._log.head, self.source, router.parent
         candidates = [link for link in links.live_links if link.head.is_newer_than(head)]
         if parent in candidates:
             candidates = []
         elif parent and not is_waiting:
             candidates = [link for link in candidates if link.state.subtree]
+        remote = [k for k in candidates if router.is_costly(k) and not k.state.subtree]
+        if not remote or self._remote_wait[0] != head:
+            self._remote_wait = head, math.inf
+        if remote and previous not in remote:
+            self._remote_wait = head, min(self._remote_wait[1], now)
+            if now < self._remote_wait[1] + _LOCAL_WAIT_TIMEOUTS * links.timeout_seconds:
+                candidates = [link for link in candidates if link not in remote]
         if previous and previous in candidates:
             if head != self._source_head:
                 self._selected_times[previous], self._source_head = now, head

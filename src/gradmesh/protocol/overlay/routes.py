@@ -68,6 +68,7 @@ class Router:
             if link.asked_at == -math.inf:
                 link.asked_at = math.inf
         self._lost_at = self._updated_at = -math.inf
+        self._found_at = math.inf
         self._reroute_count = 0
         self._cosigners = roster.list_cosigners(term) if term else []
         self._upcoming_peers: list[int] = []
@@ -185,6 +186,10 @@ class Router:
         own, peer = map(self._roster.members.get, (self._index, link.peer))
         return self._has_large_vectors and bool(own and peer and own.site == peer.site)
 
+    def is_costly(self, link: Link) -> bool:
+        """Return whether it leads to another site, to which a large entry should cross once."""
+        return self._has_large_vectors and not self.shares_stripes(link)
+
     @property
     def _is_settled(self) -> bool:
         return self.is_leading or not (self.parent is None or self.parent.peer in self.suspects)
@@ -232,6 +237,8 @@ class Router:
             other = self._find_planned_parent(self.suspects, now) or self._find_other_parent(now)
             self.parent = other or self.parent or self._find_planned_parent(set(), now)
         self.path = self._get_path(self.parent, now) if self.parent else None
+        if self.parent:
+            self._found_at = math.inf
         if self._is_settled and self._omitting_peers.intersection(self.path or ()):
             self.suspect_parent()
             self._update_parent(now)
@@ -280,10 +287,22 @@ class Router:
                     is_remote,
                     len(path),
                 )
-        if not ranks or self._reroute_count >= _MAX_REROUTES_PER_TICK:
+        self._found_at = min(self._found_at, now) if ranks else math.inf
+        if now < self._found_at + self._count_local_ancestors() * self._links.timeout_seconds:
+            return None
+        if self._reroute_count >= _MAX_REROUTES_PER_TICK:
             return None
         self._reroute_count += 1
         return min(ranks, key=ranks.__getitem__)
+
+    def _count_local_ancestors(self) -> int:
+        """Count the planned ones in the site that search too. Each gets a timeout to find a path.
+
+        Otherwise each worker of a site that was cut off would pull large entries from another site.
+        """
+        links = (self._links.get_link(i) for i in self._ancestors if i not in self.suspects)
+        searching = (k for k in links if k in self._links.live_links and k.state.path is None)
+        return 0 if self.parent else sum(map(self.shares_stripes, searching))
 
     def _search_parents(self) -> None:
         """Try new peers. In a large job, keep those that search too, and will announce a path."""

@@ -86,10 +86,12 @@ class Watchdog:
         """`pushed_at` is when this worker did its part in the current round, or infinity."""
         parent, seconds = self._router.parent, self._timeouts.leader_seconds
         if not (parent and self._election.roster.is_defended):
+            # The next parent is not responsible for the time without one.
+            self._suspected_at = now
             return
         if parent.state.wait_reason in ("start", "recovery"):
             seconds += self._network.start_timeout_seconds
-        elif parent.state.wait_reason == "restart":
+        elif parent.state.wait_reason == "restart" or parent.state.is_behind:
             seconds += self._network.work_timeout_seconds
         elif decode_mask(parent.state.slow):
             seconds *= _STRAGGLER_FACTOR

@@ -89,6 +89,7 @@ class Training:
         *,
         is_fetching_base: bool,
         is_catching_up: bool,
+        is_rejoining: bool,
     ) -> None:
         replica, contributor, job_log = self._replica, self._contributor, self._job_log
         if self._head != context.head:
@@ -103,7 +104,8 @@ class Training:
         self._has_joined |= router.is_leading or bool(
             link and link.state.path is not None and not link.head.is_newer_than(job_log.log.head)
         )
-        if self._has_joined and self.is_idle:
+        # A gradient of an outdated model would only delay the next entries.
+        if self._has_joined and self.is_idle and not is_rejoining:
             self._start_gradient(context, now)
         stall_seconds = self._timeouts.compute_stall_seconds
         self.is_lagging = self.is_stalled = now >= min(
@@ -115,7 +117,7 @@ class Training:
             self.is_lagging |= transfer_seconds > stall_seconds(None)
         if context.roster.attacker_count:
             backlog = context.head.index - replica.index
-            self.is_lagging |= is_fetching_base or backlog > MAX_REPLAYED_COUNT
+            self.is_lagging |= is_fetching_base or is_rejoining or backlog > MAX_REPLAYED_COUNT
         else:
             self.is_lagging |= is_catching_up
 
