@@ -105,10 +105,17 @@ class Aggregator:
     def _find_deadline(self, subtree: Subtree, is_first: bool) -> float:
         inbox = self._inbox
         expected_mask = find_expected_workers(inbox, subtree)
-        is_complete = not expected_mask & ~inbox.answered_mask
-        if is_complete and (is_first or expected_mask & ~self._answered_mask):
-            return -math.inf
         context, network = inbox.context, inbox.context.settings.network
+        awaited_mask = subtree.connected_mask & ~subtree.lagging_mask & context.roster.mask
+        # No round expects a site that has returned, so its sums would leave without most workers.
+        if 2 * expected_mask.bit_count() >= awaited_mask.bit_count():
+            awaited_mask = expected_mask
+        is_complete = not awaited_mask & ~inbox.answered_mask
+        if is_complete and (is_first or awaited_mask & ~self._answered_mask):
+            return -math.inf
+        if is_first and not expected_mask & ~inbox.answered_mask:
+            arrival = inbox.find_arrival(awaited_mask, max(1, expected_mask.bit_count()))
+            return scale_time(inbox, arrival.time) if arrival else -math.inf
         if is_first:
             deadline = self._first_deadline.find_deadline(
                 expected_mask, list(self._router.children)

@@ -117,7 +117,7 @@ class RoundDeadline:
 
     def start_round(self) -> None:
         plan, started_at = self._inbox.context.plan, self._inbox.started_at
-        self._reported_at = self._sufficient_at = math.inf
+        self._reported_at = self._sufficient_at = self._disconnected_at = math.inf
         timeout = self._network.liveness_timeout_seconds
         # The rounds in which one total is usable may together take a timeout.
         deadline = max(self._pace_deadline, started_at) + timeout / (
@@ -180,7 +180,11 @@ class RoundDeadline:
             # A dial may have failed long ago, and a small job must omit no worker for that.
             return -math.inf if context.roster.attacker_count else deadline
         # The round may have waited for many, who have only now left a parent that omitted them.
-        return max(deadline, self._sufficient_at + self._slack.seconds)
+        deadline = max(deadline, self._sufficient_at + self._slack.seconds)
+        # A running worker has another parent within a link timeout, however long the rounds are.
+        self._disconnected_at = min(self._disconnected_at, now)
+        limit = self._disconnected_at + self._network.link_timeout_seconds
+        return min(deadline, limit) if context.roster.attacker_count else deadline
 
     def _may_run(self, mask: int, since: float, now: float) -> bool:
         """Probe the workers in `mask`, and return False once all have refused or are silent."""
