@@ -100,10 +100,9 @@ class Outbox:
         if link.state.is_pulling and link in self.links.live_links:
             if roles.inbox.context.has_large_vectors:
                 self.newest.offer_header(link)
+            is_root = roles.has_computed_total(link)
             self.replicator.offer_entries(
-                link,
-                is_root=link.peer in roles.copy_receivers,
-                has_stripes=roles.router.shares_stripes(link),
+                link, is_root=is_root, has_stripes=roles.router.shares_stripes(link)
             )
         self.vectors.stripes.offer_stripes(link, is_initiator=link in roles.router.stripe_links)
         self.vectors.answer_requests(link)

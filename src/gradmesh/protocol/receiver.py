@@ -68,7 +68,11 @@ class Receiver:
             case messages.CheckInput():
                 parts.checker.receive_input(link, message)
             case messages.Submission() | messages.Proposal() | messages.Endorsement():
-                self._rounds.roles.receive_message(link, message)
+                try:
+                    self._rounds.roles.receive_message(link, message)
+                except messages.PrematureMessageError:
+                    self._rounds.accept_handover(now)
+                    self._rounds.roles.receive_message(link, message)
             case messages.Readiness():
                 self._rounds.roles.receive_readiness(link, message)
             case messages.Entries():
@@ -94,9 +98,7 @@ class Receiver:
             case messages.Amendments():
                 self._rounds.handle_amendments(message.signed_amendments, now)
             case messages.TermCertificate():
-                parts.election.receive_certificate(message)
-                if message.handover and self._rounds.roles.inbox.context.has_large_vectors:
-                    parts.newest.receive_header(message.handover)
+                self._rounds.handle_certificate(message, now)
             case messages.ViewChanges():
                 parts.election.receive_requests(message.envelopes)
             case messages.Notices():

@@ -77,6 +77,9 @@ class TermRoles:
         self._readiness = ReadinessExchange(self.inbox, self.router, links)
         cosigners = roster.list_cosigners(self.term)
         self.copy_receivers = cosigners if self.term and context.has_large_vectors else []
+        self._previous_roots: list[int] = []
+        if self.copy_receivers and (term := context.head.term):
+            self._previous_roots = verifier.rosters.get_roster(term).list_cosigners(term)
         self._copied: Vector | None = None
         self._previous_vector: Vector | None = None
         self._relay = ProposalRelay(cosigners, self.router, links)
@@ -122,6 +125,12 @@ class TermRoles:
     def has_closed_round(self) -> bool:
         """Whether co-signers may have signed its next entry, which then fixes that one's parent."""
         return self.leader is not None and self.leader.closed_at < math.inf
+
+    def has_computed_total(self, link: Link) -> bool:
+        """Return whether the peer is a root of the entry after its head, which may be a handover."""
+        head = self.inbox.context.head
+        is_earlier = head.term < self.term and head.is_newer_than(link.head)
+        return link.peer in (self._previous_roots if is_earlier else self.copy_receivers)
 
     def start_round(self, context: RoundContext, now: float) -> None:
         if self.copy_receivers:

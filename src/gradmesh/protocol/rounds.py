@@ -17,6 +17,7 @@ from gradmesh.protocol.roles import TermRoles
 from gradmesh.protocol.wire.actions import Log
 from gradmesh.protocol.wire.entries import CheckpointId, Header
 from gradmesh.protocol.wire.masks import decode_mask
+from gradmesh.protocol.wire.messages import TermCertificate
 from gradmesh.protocol.wire.records import Store
 
 
@@ -91,6 +92,32 @@ class RoundKeeper:
             parts.election.update_term()
             self.follow_term(now)
 
+    def handle_certificate(self, certificate: TermCertificate, now: float) -> None:
+        """A large entry that ends the term is on its way down this term's tree, so wait for it.
+
+        The next tree has no part of its vector yet, and would get pushes for the previous round.
+        """
+        parts, signed = self._parts, certificate.handover
+        if signed and self.roles.inbox.context.has_large_vectors:
+            header = signed.header
+            if header.next_term and (header.term, header.parent) == (
+                self.roles.term,
+                parts.log.head,
+            ):
+                if not self._handover:
+                    parts.verifier.verify_header(signed)
+                    self._handover = certificate
+                    self._handover_at = now + parts.settings.network.liveness_timeout_seconds
+                return
+            parts.newest.receive_header(signed)
+        parts.election.receive_certificate(certificate)
+
+    def accept_handover(self, now: float) -> None:
+        """End the wait of `handle_certificate`, if there is one."""
+        if self._handover:
+            self._parts.election.receive_certificate(self._handover)
+            self.follow_term(now)
+
     def follow_term(self, now: float) -> None:
         """A process whose disk may be an old copy leads only a term that began after its start."""
         parts = self._parts
@@ -119,6 +146,9 @@ class RoundKeeper:
             self.needs_routes, router = False, self.roles.router
             parent, present_mask = router.parent, self.roles.inbox.context.present_mask
             router.update_routes(now)
+            if self._handover and (now >= self._handover_at or not router.parent):
+                self.accept_handover(now)
+                continue
             parts.links.mark_due(filter(None, [parent, *router.list_kept_links()]))
             if router.parent and router.parent not in parts.links.live_links:
                 router.parent.needs_probe |= router.parent.asked_at == math.inf
@@ -247,6 +277,8 @@ class RoundKeeper:
             now,
         )
         self.needs_routes, self._term_started_at = True, now
+        self._handover: TermCertificate | None = None
+        self._handover_at = math.inf
 
     def _append_own_entry(self, proposed: ProposedEntry) -> None:
         entry, total = proposed

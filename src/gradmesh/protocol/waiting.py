@@ -76,7 +76,9 @@ class WaitReport:
                 slow=told.slow,
             )
         else:
-            self.state = PeerState(0, wait_reason="quorum" if self.is_waiting else None)
+            self.state = PeerState(
+                0, wait_reason="quorum" if self.is_waiting and not parent else None
+            )
         mask = self._sample_connected_workers(roles, is_starting)
         self._sampled_head = roles.inbox.context.head
         # During a failover nothing is known, until the search for reachable workers begins.
