@@ -210,7 +210,9 @@ class RoundKeeper:
             is_abandoned = now >= self._term_started_at + network.start_timeout_seconds
             is_released = is_confirmed and not self._is_last_source(now)
             parts.is_stopping = is_released or (is_abandoned and not parts.links.live_links)
-        if context.term and (parts.training.is_lagging or parts.contributor.is_ready(context)):
+        is_ready = parts.training.is_lagging or parts.contributor.is_ready(context)
+        is_closed = parts.newest.is_rejoining(parts.index, context.head.index, context.term)
+        if context.term and is_ready and not is_closed:
             contribution, reports = (
                 parts.contributor.select_contribution(context),
                 parts.replica.list_reports(),
