@@ -20,6 +20,7 @@ from tests.protocol.cluster import (
     find_leader,
     find_newest_node,
     get_head_index,
+    list_events,
     list_nodes,
     run_to_position,
     run_until,
@@ -35,12 +36,12 @@ def send_single_entries(monkeypatch):
 
 
 def start_job(seed=0, reroute_rounds=1000, round_seconds=1.0):
-    """A vector takes about 0.3 s between two sites."""
+    """A vector takes about 0.15 s between two sites."""
     simulator = create_simulator(
         create_topology([SITE_SIZE] * 4),
         settings=replace(create_large_settings(400, reroute_rounds=reroute_rounds), seed=seed),
         timing=Timing(round_seconds, remote_latency_seconds=0.025, vector_seconds=0.05, jitter=0.1),
-        bandwidth=BandwidthModel(site_rate=4e7, vector_scale=1e5),
+        bandwidth=BandwidthModel(site_rate=1e8, vector_scale=1e5),
         connections=ConnectionModel(handshake_round_trips=3),
         seed=seed,
     )
@@ -71,6 +72,7 @@ def test_a_returning_site_pulls_each_entry_once_and_delays_no_round(seed):
     apply_fault(simulator, Partition(workers=site), 12)
     records, last_index = record_messages(simulator), get_head_index(simulator)
     gradient_count = sum(simulator.workers[index].round_count for index in site)
+    elections = set(list_events(simulator, "election"))
 
     durations = measure_rounds(simulator, 4)
 
@@ -83,6 +85,7 @@ def test_a_returning_site_pulls_each_entry_once_and_delays_no_round(seed):
     )
     assert len(counts) >= 4 and counts.total() <= len(counts) + 2
     assert max(durations) < 1.4 * usual_seconds
+    assert set(list_events(simulator, "election")) == elections
     gradient_count = sum(simulator.workers[index].round_count for index in site) - gradient_count
     assert gradient_count <= 5 * SITE_SIZE
     round_sum = find_newest_node(simulator).state.header.round_sum

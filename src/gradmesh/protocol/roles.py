@@ -127,7 +127,7 @@ class TermRoles:
         return self.leader is not None and self.leader.closed_at < math.inf
 
     def has_computed_total(self, link: Link) -> bool:
-        """Return whether the peer is a root of the entry after its head, which may be a handover."""
+        """Return whether the peer is a root of the entry that it lacks, perhaps a handover."""
         head = self.inbox.context.head
         is_earlier = head.term < self.term and head.is_newer_than(link.head)
         return link.peer in (self._previous_roots if is_earlier else self.copy_receivers)

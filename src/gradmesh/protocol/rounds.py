@@ -47,6 +47,8 @@ class RoundKeeper:
         self._source_selector = SourceSelector(parts.index, parts.membership, parts.links)
         self.progressed_at, self.needs_routes = now, True
         self.fetch_key: object = None
+        self._handover: TermCertificate | None = None
+        self._handover_at = math.inf
         # An earlier process may have led this term, so this one does not.
         self._start_term(now, may_lead=False)
         parts.election.awaits_starts = self.roles.inbox.context.has_large_vectors
@@ -99,11 +101,8 @@ class RoundKeeper:
         """
         parts, signed = self._parts, certificate.handover
         if signed and self.roles.inbox.context.has_large_vectors:
-            header = signed.header
-            if header.next_term and (header.term, header.parent) == (
-                self.roles.term,
-                parts.log.head,
-            ):
+            header, head = signed.header, parts.log.head
+            if header.next_term and (header.term, header.parent) == (self.roles.term, head):
                 if not self._handover:
                     parts.verifier.verify_header(signed)
                     self._handover = certificate
@@ -279,8 +278,7 @@ class RoundKeeper:
             now,
         )
         self.needs_routes, self._term_started_at = True, now
-        self._handover: TermCertificate | None = None
-        self._handover_at = math.inf
+        self._handover = None
 
     def _append_own_entry(self, proposed: ProposedEntry) -> None:
         entry, total = proposed
@@ -329,5 +327,9 @@ class RoundKeeper:
                 slow_mask = decode_mask(header.round_sum.slow) if header.round_sum else 0
                 next_term = parts.election.find_next_term(present_mask & ~slow_mask)
                 roles.router.prepare_term(next_term, present_mask, slow_mask)
-            required_mask = parts.state.plan.required_mask
-            roles.watchdog.check_entry(header, present_mask, required_mask, has_pushed=has_pushed)
+            required_mask, voted_rounds = parts.state.plan.required_mask, []
+            if parts.election.request_mask and roles.inbox.context.has_large_vectors:
+                voted_rounds = parts.state.ledger.workers["voted_round"].tolist()
+            roles.watchdog.check_entry(
+                header, present_mask, required_mask, voted_rounds, has_pushed=has_pushed
+            )

@@ -60,9 +60,12 @@ class _Peer:
     is_overdue: bool = False
     closing: _Selection | None = None
 
-    def iterate_required_messages(self) -> Iterator[tuple[_HeldMessage, float]]:
-        """Yield each with its `request_at`. An input is required once the leader selects it."""
-        closing = self.closing
+    def iterate_required_messages(self, head: EntryId) -> Iterator[tuple[_HeldMessage, float]]:
+        """Yield each with its `request_at`. An input is required once the leader selects it.
+
+        Those of a later round than that after `head` would delay the entries of a late co-signer.
+        """
+        closing = self.closing if self.closing and self.closing.head.index <= head.index else None
         for slot, item in self.held.items():
             if isinstance(item.message, Entries):
                 yield item, item.request_at
@@ -227,7 +230,7 @@ class VectorExchange:
         announced.update(self._own)
         for link, peer in self._peers.items():
             missing: dict[bytes, None] = {}
-            for item, request_at in peer.iterate_required_messages():
+            for item, request_at in peer.iterate_required_messages(self._head):
                 for digest in (key for key in item.digests if key not in vectors):
                     if self.stripes.is_fetching(link, digest):
                         continue

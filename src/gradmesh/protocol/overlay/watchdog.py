@@ -1,7 +1,9 @@
 """When a worker leaves a parent that answers its probes, and when a term ends early."""
 
 import math
+import statistics
 from collections import deque
+from collections.abc import Sequence
 from functools import reduce
 from operator import and_
 
@@ -9,7 +11,7 @@ from gradmesh.protocol.consensus.terms import Election
 from gradmesh.protocol.overlay.routes import Router
 from gradmesh.protocol.overlay.timeouts import Timeouts
 from gradmesh.protocol.wire.entries import EntryId, Header
-from gradmesh.protocol.wire.masks import decode_mask
+from gradmesh.protocol.wire.masks import decode_mask, list_indexes
 from gradmesh.protocol.wire.settings import NetworkConfig
 
 # A worker waits longer than its parent does, because the omitting worker may be above both.
@@ -40,6 +42,7 @@ class Watchdog:
         self._timeouts = timeouts
         self._network = network
         self._omission_count = self._entry_count = 0
+        self._max_entry_count = math.inf
         self._has_timed_out = False
         self._stranded_masks = deque([0], maxlen=_STRANDED_TICK_COUNT)
         self._suspected_at = self._behind_at = -math.inf
@@ -49,11 +52,18 @@ class Watchdog:
         timeouts.start_term()
 
     def check_entry(
-        self, header: Header, present_mask: int, required_mask: int, *, has_pushed: bool
+        self,
+        header: Header,
+        present_mask: int,
+        required_mask: int,
+        voted_rounds: Sequence[int],
+        *,
+        has_pushed: bool,
     ) -> None:
         """Notice a parent that drops this worker's pushes, and a leader that omits or stays.
 
         A worker in `required_mask` is named if the next entry omits it too, so it leaves at once.
+        `voted_rounds` has the round of each worker's latest vote, if entries are large.
         """
         election, roster = self._election, self._election.roster
         if header.round_sum:
@@ -75,7 +85,14 @@ class Watchdog:
             if has_pushed and required_mask >> self._index & 1:
                 self._router.suspect_parent(has_omitted=True)
         is_faulty = self._entry_count > 2 * self._network.reroute_rounds + _SPARE_ENTRY_COUNT
-        is_faulty |= (election.request_mask & omitted_mask).bit_count() > roster.attacker_count
+        if (mask := election.request_mask & omitted_mask).bit_count() > roster.attacker_count:
+            # A site that was cut off has asked too. It gets the length of its absence to catch up.
+            rounds = [voted_rounds[i] for i in list_indexes(mask) if i < len(voted_rounds)]
+            absent_count = header.plan.round - statistics.median_high(rounds) if rounds else 0
+            self._max_entry_count = min(self._max_entry_count, self._entry_count + absent_count)
+            is_faulty |= self._entry_count >= self._max_entry_count
+        else:
+            self._max_entry_count = math.inf
         if self._omission_count >= _OMISSIONS_PER_LEVEL * max(1, len(self._router.path or ()) - 1):
             self._omission_count = 0
             is_faulty |= not self._router.suspect_parent(has_omitted=True)
