@@ -42,11 +42,13 @@ class Ticker:
             parts.voter.is_starting,
             now,
         )
-        if is_silent:
-            roles.router.restore_parent(parts.log.head.index, now)
-            discovery.update_masks(parts.log.head, is_recovering=parts.reported_round is None)
         # `reachable_mask` grows by a hop in each tick, so a long round must not start a search.
         is_slow = parts.waits.state.wait_reason in (None, "gradients", "stragglers")
+        if is_silent:
+            # A push through a second parent would cost all workers the round.
+            if not (is_slow and roles.inbox.voted_mask):
+                roles.router.restore_parent(parts.log.head.index, now)
+            discovery.update_masks(parts.log.head, is_recovering=parts.reported_round is None)
         is_searching = is_silent and (parts.is_final or not is_slow)
         present_mask = discovery.reachable_mask if is_searching else parts.state.voter_mask
         member_mask = 0
