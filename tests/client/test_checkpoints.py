@@ -130,6 +130,8 @@ def test_a_deployment_refuses_a_restore_without_an_intact_copy(workspace):
 
     with pytest.raises(gradmesh.GradmeshError, match="no member has an intact copy"):
         gradmesh.restore_checkpoint("operator", 0)
+    with pytest.raises(gradmesh.GradmeshError, match="no member has an intact copy"):
+        gradmesh.restore_checkpoint("operator", index=checkpoint.index)
 
     stop_workers(workspace, workers)
 
@@ -143,3 +145,5 @@ def test_a_run_refuses_a_restore_only_without_an_intact_copy(workspace):
 
     with pytest.raises(gradmesh.GradmeshError, match="no member has an intact copy"):
         gradmesh.restore_checkpoint("run", 0)
+    with pytest.raises(gradmesh.GradmeshError, match="no member has an intact copy"):
+        gradmesh.restore_checkpoint("run", index=checkpoint.index)

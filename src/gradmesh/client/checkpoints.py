@@ -55,13 +55,16 @@ def find_checkpoint_index(path: Path, round_number: int) -> int:
             f"the job retains no checkpoint of round {round_number}; it has those of rounds "
             f"{sorted(by_round)}"
         )
-    cluster, checkpoint = open_cluster(path), by_round[round_number]
+    _check_copies(open_cluster(path), by_round[round_number])
+    return by_round[round_number].index
+
+
+def _check_copies(cluster: Cluster, checkpoint: RetainedCheckpoint) -> None:
     if not any(_may_have_copy(cluster, index, checkpoint) for index in cluster.membership.members):
         raise GradmeshError(
-            f"no member has an intact copy of the checkpoint of round {round_number}, so the job "
-            "would stop at it; restore another round"
+            f"no member has an intact copy of the checkpoint of round {checkpoint.round}, so the "
+            "job would stop at it; restore another round"
         )
-    return checkpoint.index
 
 
 def _may_have_copy(cluster: Cluster, index: int, checkpoint: RetainedCheckpoint) -> bool:
@@ -85,9 +88,15 @@ def check_checkpoint_index(cluster: Cluster, index: int) -> None:
     """The workers of a deployment confirm or reject a restore themselves."""
     if index < 0:
         raise InputError(f"index is {index}; pass one that `gradmesh checkpoints` lists")
-    indexes = [item.index for item in _fetch_checkpoints(cluster)[0]] if cluster.run else [index]
-    if index not in indexes:
-        raise InputError(f"the job retains no checkpoint with index {index}; it has {indexes}")
+    if not (cluster.run or cluster.query_members().answers):
+        return
+    checkpoints = {item.index: item for item in _fetch_checkpoints(cluster)[0]}
+    if index in checkpoints:
+        _check_copies(cluster, checkpoints[index])
+    elif cluster.run:
+        raise InputError(
+            f"the job retains no checkpoint with index {index}; it has {list(checkpoints)}"
+        )
 
 
 def find_checkpoint_without(
