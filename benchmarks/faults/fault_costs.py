@@ -2,7 +2,7 @@
 
     python -m benchmarks.faults.fault_costs cut --site-workers 25 --seeds 1 2 3
 
-Six sites are 50 ms and 1 Gbit/s apart. The small model's vectors count with the sizes of the
+The sites are 50 ms and 1 Gbit/s apart. The small model's vectors count with the sizes of the
 real ones. The simulator has handshakes, but neither TCP's slow start nor lost packets, and no
 worker waits for a processor.
 """
@@ -31,7 +31,6 @@ from gradmesh.simulation.scenario import ConnectionModel, Timing
 from gradmesh.simulation.simulator import Simulator
 from gradmesh.simulation.weight_test import create_topology, create_weight_test
 
-SITE_COUNT = 6
 PUSH_BYTES, AVERAGE_BYTES, CHECKPOINT_STRIPE_BYTES = 2e6, 2e5, 2**22
 TOTAL_STRIPE_COUNT = 3
 # The durations on the machines of benchmarks/peers/README.md, by the name of the function.
@@ -135,7 +134,7 @@ def create_scenario(options, seed):
     )
     return create_weight_test(
         settings,
-        create_topology([options.site_workers] * SITE_COUNT),
+        create_topology([options.site_workers] * options.sites),
         timing=TIMING,
         seed=seed,
         connections=ConnectionModel(handshake_round_trips=3, redial_seconds=0.1, retransmits=True),
@@ -169,8 +168,8 @@ def describe_run(job, started_at, ended_at):
     seconds = [b - a for a, b in pairwise(time for time, _ in job.entries.values())]
     sums = [header.round_sum for _, header in job.entries.values() if header.round_sum]
     missed_count = sum(len(job.workers) - decode_mask(s.contributors).bit_count() for s in sums)
-    target = f"site-{SITE_COUNT - 1}"
-    byte_count = sum(job.links.get_site_link(f"site-{i}", target).byte_count for i in range(5))
+    *sources, target = job.membership.sites
+    byte_count = sum(job.links.get_site_link(source, target).byte_count for source in sources)
     return (
         f"{ended_at - started_at:.1f} s, {len(sums)} sums, median round "
         f"{statistics.median(seconds):.2f} s, slowest {max(seconds):.2f} s, {missed_count} missed "
@@ -181,6 +180,7 @@ def describe_run(job, started_at, ended_at):
 def create_parser():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("faults", nargs="*", choices=(*FAULTS, "none"))
+    parser.add_argument("--sites", type=int, default=6)
     parser.add_argument("--site-workers", type=int, default=8)
     parser.add_argument("--rounds", type=int, default=27)
     parser.add_argument("--kill-interval", type=float, nargs=2, default=[8, 12], metavar="SECOND")
@@ -192,7 +192,7 @@ def create_parser():
 
 def main():
     options = create_parser().parse_args()
-    with scale_limits(SITE_COUNT * options.site_workers):
+    with scale_limits(options.sites * options.site_workers):
         for seed in options.seeds:
             job = ReferenceJob(create_scenario(options, seed), 1e6 * options.entry_megabytes)
             print(f"seed {seed}: {describe_run(job, *run_job(job, options, seed))}", flush=True)
