@@ -91,8 +91,6 @@ class Watchdog:
             absent_count = header.plan.round - statistics.median_high(rounds) if rounds else 0
             self._max_entry_count = min(self._max_entry_count, self._entry_count + absent_count)
             is_faulty |= self._entry_count >= self._max_entry_count
-        else:
-            self._max_entry_count = math.inf
         if self._omission_count >= _OMISSIONS_PER_LEVEL * max(1, len(self._router.path or ()) - 1):
             self._omission_count = 0
             is_faulty |= not self._router.suspect_parent(has_omitted=True)

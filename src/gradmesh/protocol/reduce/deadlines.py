@@ -137,7 +137,15 @@ class RoundDeadline:
     def find_deadline(self, subtree: Subtree, now: float) -> float:
         """Call it once a quorum has answered."""
         inbox, deadline = self._inbox, self._find_straggler_deadline(subtree, now)
-        mask = subtree.rejoining_mask & inbox.context.roster.mask
+        context = inbox.context
+        absent_mask = context.roster.mask & ~(context.contributor_mask | inbox.answered_mask)
+        returned_mask = absent_mask & subtree.connected_mask & ~subtree.lagging_mask
+        is_site = returned_mask.bit_count() > context.roster.attacker_count
+        if context.has_large_vectors and is_site and self._sufficient_at < math.inf:
+            # A site that has caught up began late, and would stay that late in every round.
+            seconds = min(self._slack.seconds, self._network.link_timeout_seconds / 2)
+            deadline = max(deadline, self._sufficient_at + seconds)
+        mask = subtree.rejoining_mask & context.roster.mask
         is_rejoining = mask and mask & ~inbox.find_workers_with_totals()
         return max(deadline, self._pace_deadline) if is_rejoining else deadline
 
