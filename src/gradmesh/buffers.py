@@ -11,8 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 MIN_POOLED_BYTES = 2**22
-# The oldest free blocks beyond this total are released before a new block is allocated. Keeping a
-# block does not raise the peak, so none is released at any other time.
+# The oldest free blocks beyond this total are released before a new block is allocated.
 _MAX_FREE_BYTES = 2**28 + 2**27
 # Smaller capacities are powers of two, because packed payloads grow from round to round.
 _MIN_FINE_BYTES = 2**25
@@ -21,6 +20,8 @@ _ALIGNMENT_BYTES = 64
 
 # By identity, oldest first. Any thread may change it, so each access is one atomic operation.
 _free_blocks: dict[int, NDArray[np.uint8]] = {}
+# Those that have been free since the previous call of `release_idle_blocks`.
+_idle_keys: set[int] = set()
 
 
 def allocate_array(size: int, dtype: np.dtype[Any]) -> NDArray[Any]:
@@ -44,6 +45,14 @@ def copy_array(values: NDArray[Any]) -> NDArray[Any]:
     copy = allocate_array(len(values), values.dtype)
     copy[:] = values
     return copy
+
+
+def release_idle_blocks() -> bool:
+    """Release the blocks that nothing has used since the previous call. Return whether any was."""
+    blocks = [_free_blocks.pop(key, None) for key in _idle_keys.copy()]
+    _idle_keys.clear()
+    _idle_keys.update(_free_blocks.copy())
+    return any(block is not None for block in blocks)
 
 
 def _compute_capacity(byte_count: int) -> int:
@@ -71,4 +80,5 @@ def _release_old_blocks() -> None:
 
 
 def _return_block(block: NDArray[np.uint8]) -> None:
+    _idle_keys.discard(id(block))
     _free_blocks[id(block)] = block

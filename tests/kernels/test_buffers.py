@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from gradmesh.arrays import view_bytes
-from gradmesh.buffers import MIN_POOLED_BYTES, allocate_array
+from gradmesh.buffers import MIN_POOLED_BYTES, allocate_array, allocate_bytes, release_idle_blocks
 from gradmesh.optimizers import Optimizer
 from gradmesh.training.layout import ParameterLayout, TensorSpec
 from tests.optimizers.steps import create_config
@@ -39,3 +39,16 @@ def test_a_checkpoint_reuses_the_memory_of_the_previous_one(monkeypatch):
     assert len(free_blocks) == 1
     copy = optimizer.save_state().parameters
     assert copy.ctypes.data == address and copy.all() and not free_blocks
+
+
+def test_only_blocks_without_a_use_between_two_calls_are_released(monkeypatch):
+    monkeypatch.setattr("gradmesh.buffers._free_blocks", free_blocks := {})
+    monkeypatch.setattr("gradmesh.buffers._idle_keys", set())
+    buffers = [allocate_bytes(MIN_POOLED_BYTES) for _ in range(5)]
+    del buffers
+    assert not release_idle_blocks() and len(free_blocks) == 5
+
+    for _ in range(3):
+        allocate_bytes(MIN_POOLED_BYTES)
+
+    assert release_idle_blocks() and len(free_blocks) == 1

@@ -7,6 +7,7 @@ from abc import ABC, abstractmethod
 from collections.abc import Callable
 from typing import Any
 
+from gradmesh.buffers import release_idle_blocks
 from gradmesh.errors import InputError
 from gradmesh.protocol import StripeRequest, WorkerStatus
 from gradmesh.provisioning.kit import AMENDMENTS_FILE_NAME, read_amendments
@@ -15,9 +16,12 @@ from gradmesh.transport.handshake import Address
 from gradmesh.worker.certificate_watcher import CertificateWatcher
 from gradmesh.worker.components import WorkerComponents
 from gradmesh.worker.executor import AdaptiveExecutor
+from gradmesh.worker.heap import release_free_pages
 
 # uvloop rounds a delay to milliseconds, and a shorter one would spin until the deadline.
 _MIN_TIMER_SECONDS = 0.001
+# A checkpoint reuses the blocks of the previous one, so this must exceed their usual interval.
+_IDLE_BLOCK_SECONDS = 300.0
 DISK_QUEUES = ("commits", "files")
 
 
@@ -58,6 +62,7 @@ class EndpointDriver(ABC):
             self.certificate_watcher.start()
             await self._start_listening()
             self._read_kit_amendments()
+            self._release_idle_memory()
             self._advance_core()
             await self._outcome
         finally:
@@ -122,6 +127,12 @@ class EndpointDriver(ABC):
             member = former
         if member and member.is_dialable and (address := host.get_listen_address(member)):
             host.report_port(await self._endpoint.listen(*address))
+
+    def _release_idle_memory(self) -> None:
+        """A start or a catch-up leaves blocks of sizes that no round uses."""
+        if release_idle_blocks():
+            release_free_pages()
+        self._loop.call_later(_IDLE_BLOCK_SECONDS, self._release_idle_memory)
 
     def _hold_port(self) -> None:
         """`gradmesh stop` takes the closed port for the end of the worker."""
