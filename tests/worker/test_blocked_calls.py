@@ -9,7 +9,7 @@ import pytest
 
 from tests.provisioning.test_deployment import start_worker
 from tests.worker.jobs import provision_weight_job, wait_for_status
-from tests.workspace import wait_until
+from tests.workspace import TRAIN, wait_until
 
 WORKER_ARGUMENTS = [
     "worker",
@@ -37,6 +37,21 @@ BLOCKED_HISTORY_SOURCE = """
 from gradmesh.monitoring import recorder
 recorder._WRITE_INTERVAL_SECONDS = 0.1
 recorder.write_atomically = block_on_request(recorder.write_atomically)
+"""
+THREAD_RECORDING_SOURCE = """
+import threading
+from gradmesh.worker import driver
+
+def run_computation(_, action):
+    is_step = "_apply_step" in repr(getattr(action.run, "func", ""))
+    name = "gradient" if action.step_count else "step" if is_step else action.queue
+    if threading.current_thread() is threading.main_thread():
+        with open("inline_calls", "a") as file:
+            print(name, file=file)
+    return action.run()
+
+driver._MAX_INLINE_SECONDS = 60.0
+driver.WorkerDriver.run_computation = run_computation
 """
 
 
@@ -87,6 +102,19 @@ def test_a_worker_answers_while_a_sync_hangs(workspace, patch):
             assert "1 of the 1 workers" in workspace.run("check", "kits")
         finally:
             worker.kill()
+
+
+@pytest.mark.parametrize("is_directory", [False, True])
+def test_only_calls_that_read_no_file_run_on_the_loop(workspace, is_directory):
+    job_path = workspace.create_fraud_job(1, rounds=60)
+    if is_directory:
+        (shard,) = (job_path.parent / "shards").iterdir()
+        shard.with_suffix("").mkdir()
+        shard.rename(shard.with_suffix("") / shard.name)
+    source = f"{THREAD_RECORDING_SOURCE}import gradmesh.__main__"
+    subprocess.run([sys.executable, "-c", source, *TRAIN], check=True)
+    names = set((workspace.path / "inline_calls").read_text().split())
+    assert names - {"vectors"} == ({"step"} if is_directory else {"step", "gradient"})
 
 
 def test_a_worker_raises_its_descriptor_limit(workspace):

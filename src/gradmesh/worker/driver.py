@@ -52,10 +52,8 @@ class WorkerDriver(EndpointDriver):
         self._node = components.node
         if has_large_vectors := self._node.roles.inbox.context.has_large_vectors:
             components.exit_stack.enter_context(shorten_switch_interval())
-        # Any other call may stall, on a disk or in the user's code, so none of them is inline.
         for name in get_args(QueueName):
-            may_inline = name == "vectors" and not has_large_vectors
-            self._create_executor(name, _MAX_INLINE_SECONDS if may_inline else -1.0)
+            self._create_executor(name, -1.0 if has_large_vectors else _MAX_INLINE_SECONDS)
         for name in ("learner", "files") if has_large_vectors else ():
             self._executors[name].lower_priority()
         self._queues: dict[QueueName, deque[Compute[Any]]] = {
@@ -196,8 +194,17 @@ class WorkerDriver(EndpointDriver):
 
     def _start_computation(self, action: Compute[Any]) -> None:
         self._executors[action.queue].submit(
-            partial(self._try_computation, action), partial(self._finish_computation, action.queue)
+            partial(self._try_computation, action),
+            partial(self._finish_computation, action.queue),
+            may_block=self._may_block(action),
         )
+
+    def _may_block(self, action: Compute[Any]) -> bool:
+        """Return whether it could stall on a disk or in the user's code, and with it the loop."""
+        learner = self.components.learner
+        if action.is_in_memory and isinstance(learner, ShardLearner):
+            return learner.may_block(is_gradient=action.step_count > 0)
+        return action.queue != "vectors"
 
     def _try_computation(self, action: Compute[Any]) -> Any:
         """Return, instead of raising it, an error that other workers are likely to have too."""

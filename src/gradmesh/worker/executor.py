@@ -40,7 +40,11 @@ class AdaptiveExecutor:
         self.is_inline = False
 
     def submit(
-        self, function: Callable[[], ResultType], handle_result: Callable[[ResultType], None]
+        self,
+        function: Callable[[], ResultType],
+        handle_result: Callable[[ResultType], None],
+        *,
+        may_block: bool = False,
     ) -> None:
         """Call `function`, then `handle_result` on the loop. Exceptions go to its handler.
 
@@ -48,7 +52,7 @@ class AdaptiveExecutor:
         """
         self._load_meter.update_if_due(time.monotonic())
         slowdown = min(self._load_meter.slowdown, _MAX_SLOWDOWN)
-        self.is_inline = self._mean_seconds <= slowdown * self._max_inline_seconds
+        self.is_inline = not may_block and self._mean_seconds <= slowdown * self._max_inline_seconds
         if not self.is_inline:
             self._thread.call_soon(partial(self._run_on_thread, function, handle_result))
         else:

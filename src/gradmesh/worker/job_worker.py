@@ -173,6 +173,7 @@ def run_worker(
                 membership.overrides,
                 monitor,
                 has_lost_rows=has_lost_rows,
+                is_built_in=not manifest.job.model.factory,
             )
 
     return run_learner(

@@ -250,9 +250,8 @@ class Replica:
         if item.update is None:
             self.entry = item.id
         elif isinstance(item.update, StepUpdate):
-            self._call_learner(
-                partial(self._apply_step, item), partial(self._finish_step, item), now
-            )
+            run, finish = partial(self._apply_step, item), partial(self._finish_step, item)
+            self._call_learner(run, finish, now, is_in_memory=item.entry is not None)
         else:
             # A later restore makes this one unnecessary, and is the remedy if all copies are lost.
             for entry, update in self._list_restores(index):
@@ -317,11 +316,16 @@ class Replica:
             return None
 
     def _call_learner(
-        self, run: Callable[[], Any], handle_result: Callable[[Any], None], now: float
+        self,
+        run: Callable[[], Any],
+        handle_result: Callable[[Any], None],
+        now: float,
+        *,
+        is_in_memory: bool = False,
     ) -> None:
         def finish_call(result: Any, _: float) -> None:
             self.started_at = math.inf
             handle_result(result)
 
         self.started_at = now
-        self._emit(Compute("learner", run, finish_call))
+        self._emit(Compute("learner", run, finish_call, is_in_memory=is_in_memory))

@@ -142,7 +142,8 @@ class Contributor:
             seconds = statistics.median_high(self._step_durations) * step_count
             self.expected_seconds = self._pause_seconds.get(plan.position, seconds)
         run = partial(compute_contribution, self._learner, task, self._index, context)
-        return Compute("learner", run, partial(self._finish_gradient, task, pace), step_count)
+        finish = partial(self._finish_gradient, task, pace)
+        return Compute("learner", run, finish, step_count, is_in_memory=not plan.needs_validation)
 
     def start_lookahead(self) -> Compute[bool] | None:
         """Call it only while the learner is idle. A later call waits for this one in the queue."""

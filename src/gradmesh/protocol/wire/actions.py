@@ -26,12 +26,14 @@ class Compute(Generic[Result]):
 
     The actions of one `queue` run one at a time, in order. `run` changes nothing in the core. If it
     raises, the process must end. `step_count` is the number of minibatches that it reads.
+    A call of the learner `is_in_memory` if it reads no file, unless the learner does.
     """
 
     queue: QueueName
     run: Callable[[], Result]
     finish: Callable[[Result, float], None]
     step_count: int = 0
+    is_in_memory: bool = False
 
 
 @dataclass(frozen=True, slots=True)
