@@ -95,6 +95,7 @@ class Outbox:
         if digests := self.vectors.list_missing_vectors(link):
             state = replace(state, missing_vectors=digests)
         self.gossip.offer_term(link)
+        is_sent, push_key = link.get_key("state") == state, link.get_key("push")
         link.offer_message("state", state, state)
         self.gossip.offer_notices(link)
         if link.state.is_pulling and link in self.links.live_links:
@@ -108,3 +109,7 @@ class Outbox:
         self.vectors.answer_requests(link)
         self.checker.offer_inputs(link)
         roles.offer_messages(link)
+        if is_sent and link.get_key("push") != push_key and link.count_pending_messages("state"):
+            # A parent that has missed the state would take the push, but send no entry.
+            link.discard_slot("state")
+            link.offer_message("state", state, state)
