@@ -128,7 +128,7 @@ class WorkerDriver(EndpointDriver):
     def _receive_packet(self, peer: int, payload: Buffer, *, is_dialed: bool) -> None:
         try:
             if has_reports(payload):
-                self._quality_gossip.receive_reports(payload)
+                self._quality_gossip.receive_reports(peer, payload)
                 return
             payload = unpack_payload(payload, self.components.max_message_bytes)
             self.components.observer.observe_receive(peer, payload)

@@ -1,6 +1,7 @@
 """Spreads the reports of `monitoring.quality` along the tree, beside the core's packets.
 
-Each message has all reports, so one that is lost, repeated or reordered needs no handling.
+Each message has all reports, except those that the receiver, a parent, has sent in the latest
+interval. So one that is lost, repeated or reordered needs no handling.
 """
 
 import time
@@ -31,6 +32,7 @@ class QualityGossip:
         self._endpoint = endpoint
         self._board = components.history_recorder.quality_board
         self._due_at = 0.0
+        self._parent_message: tuple[int, list[WorkerReport]] | None = None
 
     def send_if_due(self) -> None:
         """Renew this worker's report, and send all reports to its parent and its children."""
@@ -46,13 +48,18 @@ class QualityGossip:
             board.reports[node.index] = learner.create_report(node.index, node.state.plan.round)
         if not board.reports:
             return
-        payload, endpoint = _MAGIC + msgspec.msgpack.encode(board.list_reports()), self._endpoint
-        for link in node.links.live_links:
-            if link is node.roles.router.parent or link.state.is_pulling:
+        parent, endpoint = node.roles.router.parent, self._endpoint
+        children = [k for k in node.links.live_links if k.state.is_pulling and k is not parent]
+        messages = [(children, board.list_reports())] if children else []
+        if parent and parent in node.links.live_links:
+            messages.append(([parent], self._list_unknown_reports(parent.peer)))
+        for links, reports in messages:
+            payload = _MAGIC + msgspec.msgpack.encode(reports)
+            for link in links:
                 send = endpoint.send_request if link.is_dialed else endpoint.send_reply
                 send(link.peer, payload)
 
-    def receive_reports(self, payload: Buffer) -> None:
+    def receive_reports(self, peer: int, payload: Buffer) -> None:
         """Raise ValueError if `payload` is malformed."""
         node, members = self._components.node, self._components.membership.members
         # The sender may know of members that this worker does not.
@@ -62,3 +69,16 @@ class QualityGossip:
             )
         reports = _decode_reports(payload[len(_MAGIC) :])
         self._board.merge_reports(reports, members.keys() - {node.index}, node.state.plan.round)
+        if (parent := node.roles.router.parent) and parent.peer == peer:
+            self._parent_message = peer, reports
+
+    def _list_unknown_reports(self, parent: int) -> tuple[WorkerReport, ...]:
+        """Otherwise a parent would decode the whole job's reports once for each child."""
+        (sender, reports), self._parent_message = self._parent_message or (None, []), None
+        rounds = {report.index: report.round for report in reports if sender == parent}
+        own_index = self._components.node.index
+        return tuple(
+            report
+            for index, report in self._board.reports.items()
+            if report.round > rounds.get(index, -1) or index == own_index
+        )

@@ -44,9 +44,9 @@ class ShardMonitor:
             self._kit = dataclasses.replace(self._kit, signed_amendments=signed_amendments)
             if any(a.action == "update" and a.member.index == self._index for a in amendments):
                 self._signed_shard = self._get_signed_shard()
-        is_same = is_signed_directory(self._record, self._signed_shard)
-        is_member = self._index in membership.members
-        return is_member and not is_same and self._signed_shard != self._opened_shard
+        if self._signed_shard == self._opened_shard or self._index not in membership.members:
+            return False
+        return not is_signed_directory(self._record, self._signed_shard)
 
     def get_file_sample(self, sampler: ShardSampler) -> FileSample | None:
         """Another thread reads the files of a new `sampler`, so the result can be an older one."""

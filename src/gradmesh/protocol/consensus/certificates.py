@@ -32,9 +32,14 @@ class Verifier:
     rosters: Rosters
     signer: Signer
 
-    def verify_signature(self, signed: SignedHeader, index: int, signature: bytes) -> None:
-        if not self.signer.verify(index, Header.__name__, signed.id.digest, signature):
-            raise ValueError(f"entry {signed.id.index} lacks a valid signature of worker {index}")
+    def verify_signatures(self, signed: SignedHeader, signatures: Mapping[int, bytes]) -> None:
+        envelopes = [Envelope(i, signed.id.digest, item) for i, item in signatures.items()]
+        verdicts = self.signer.verify_all(Header.__name__, envelopes)
+        for index, is_valid in zip(signatures, verdicts, strict=True):
+            if not is_valid:
+                raise ValueError(
+                    f"entry {signed.id.index} lacks a valid signature of worker {index}"
+                )
 
     def verify_header(self, signed: SignedHeader) -> None:
         header, signers = signed.header, signed.signatures.keys()
@@ -46,8 +51,7 @@ class Verifier:
             raise ValueError(f"the signers {sorted(signers)} cannot certify entry {header.index}")
         if header.term < max(1, header.parent.term):
             raise ValueError(f"entry {header.index} has a lower term than its parent")
-        for index, signature in signed.signatures.items():
-            self.verify_signature(signed, index, signature)
+        self.verify_signatures(signed, signed.signatures)
 
     def verify_view_change(self, envelope: Envelope) -> ViewChange:
         request = decode_statement(envelope.content, ViewChange)

@@ -64,6 +64,7 @@ class Contributor:
         self._learner = learner
         self._find_reference = find_reference
         self._contributions: deque[Contribution] = deque(maxlen=2)
+        self._selection: tuple[RoundContext, Contribution | None] | None = None
         self._step_durations: deque[float] = deque(maxlen=_DURATION_SAMPLE_COUNT)
         self._task_key: Hashable = None
         self._task_model_number = 0
@@ -82,14 +83,16 @@ class Contributor:
     def discard_contributions(self) -> None:
         """For when the defence starts or ends, and when the log loses the entries of models."""
         self._contributions.clear()
-        self._task_key = None
+        self._task_key = self._selection = None
 
     def select_contribution(self, context: RoundContext) -> Contribution | None:
         """Return the newest that the round can use."""
-        for contribution in reversed(self._contributions):
-            if is_usable_total(context, self._index, contribution.total):
-                return contribution
-        return None
+        # Each poll asks several times.
+        if not (self._selection and self._selection[0] is context):
+            items = reversed(self._contributions)
+            usable = (c for c in items if is_usable_total(context, self._index, c.total))
+            self._selection = context, next(usable, None)
+        return self._selection[1]
 
     def is_ready(self, context: RoundContext) -> bool:
         """Return whether to vote now, because no better total is expected within the round."""
@@ -211,6 +214,7 @@ class Contributor:
                 # The round has missed the total before those two, which must remain.
                 self._contributions.pop()
             self._contributions.append(result)
+            self._selection = None
 
 
 def _compute_time_limit(context: RoundContext, pace: Pace) -> float:

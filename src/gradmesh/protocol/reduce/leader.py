@@ -149,7 +149,7 @@ class Leader:
         if closed and closed.result and peer in self._cosigners:
             signed = closed.result.entry.signed
             if endorsement.digest == signed.id.digest:
-                self._verifier.verify_signature(signed, peer, endorsement.signature)
+                self._verifier.verify_signatures(signed, {peer: endorsement.signature})
                 self._add_signature(closed, peer, endorsement.signature)
 
     def _find_cosigner_links(self) -> dict[int, Link]:
