@@ -18,7 +18,6 @@ from types import SimpleNamespace
 from typing import Any, NamedTuple
 
 import numpy as np
-import torch
 from msgspec import msgpack
 
 from benchmarks.peers.models import EMBEDDING_SIZE, DenseModel, SparseModel
@@ -57,6 +56,7 @@ from gradmesh.training.config import ModelConfig, TrainingConfig
 from gradmesh.training.defaults import resolve_gradient_floor, resolve_training_defaults
 from gradmesh.training.learner import create_learner
 from gradmesh.training.pytorch.trainer import TorchTrainer
+from gradmesh.worker.job_worker import limit_threads
 
 MINIBATCH_SIZE, TERM, SITE_COUNT, WARMUP_ROUND_COUNT = 1024, 1, 6, 10
 # The fraction of a worker's rows that the row sampling keeps.
@@ -226,7 +226,7 @@ def run_benchmark() -> None:
     parser.add_argument("setting", choices=SETTINGS)
     parser.add_argument("--repeats", type=int, default=5)
     arguments = parser.parse_args()
-    torch.set_num_threads(len(os.sched_getaffinity(0)))
+    limit_threads(len(os.sched_getaffinity(0)))
     job = Job(SETTINGS[arguments.setting])
     entry = time_parents(job, arguments.repeats)
     time_gradients(job, arguments.repeats)

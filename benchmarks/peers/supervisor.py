@@ -5,9 +5,8 @@ import time
 from collections.abc import Callable, Sequence
 from resource import struct_rusage
 
-import torch
-import torch._dynamo  # Otherwise each fork imports it for its first optimizer, in seconds.
-from threadpoolctl import threadpool_limits
+# Otherwise each fork imports it for its first optimizer, in seconds.
+import torch._dynamo  # noqa: F401
 from xxhash import xxh3_64
 
 from benchmarks.peers.faults import KILL_INTERVAL, select_killed_workers
@@ -15,6 +14,7 @@ from benchmarks.peers.models import compute_holdout_loss
 from benchmarks.peers.processes import kill_process, start_process
 from benchmarks.peers.systems import load_system
 from benchmarks.peers.trial import Worker, WorkerRecord
+from gradmesh.worker.job_worker import limit_threads
 
 _POLL_SECONDS = 0.05
 
@@ -81,8 +81,7 @@ def _call_in_site(
         for descriptor in (1, 2):
             os.dup2(output.fileno(), descriptor)
     enter_site(worker.trial.task.get_site(worker.index))
-    threadpool_limits(worker.trial.thread_count)
-    torch.set_num_threads(worker.trial.thread_count)
+    limit_threads(worker.trial.thread_count)
     function(worker)
 
 

@@ -1,6 +1,8 @@
 """A worker with the job's own model and shard, for `gradmesh worker` and the launcher."""
 
+import ctypes
 import dataclasses
+import os
 import sys
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, closing, contextmanager
@@ -270,6 +272,11 @@ def limit_threads(thread_count: int) -> None:
     # OpenMP's limit holds for the calling thread only. PyTorch applies its own to every new thread.
     if torch := sys.modules.get("torch"):
         torch.set_num_threads(thread_count)
+        # On AMD processors, MKL's default partition leaves one of an odd number of threads idle.
+        # It reads MKL_NUM_STRIPES only at its import. journal/idle-mkl-thread.md
+        library = ctypes.CDLL(torch._C.__file__)
+        if hasattr(library, "mkl_serv_set_num_stripes") and "MKL_NUM_STRIPES" not in os.environ:
+            library.mkl_serv_set_num_stripes(1 if thread_count % 2 else -1)
 
 
 @contextmanager
