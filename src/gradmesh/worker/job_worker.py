@@ -2,7 +2,6 @@
 
 import ctypes
 import dataclasses
-import os
 import sys
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, closing, contextmanager
@@ -274,9 +273,9 @@ def limit_threads(thread_count: int) -> None:
         torch.set_num_threads(thread_count)
         # On AMD processors, MKL's default partition leaves one of an odd number of threads idle.
         # It reads MKL_NUM_STRIPES only at its import. journal/idle-mkl-thread.md
-        library = ctypes.CDLL(torch._C.__file__)
-        if hasattr(library, "mkl_serv_set_num_stripes") and "MKL_NUM_STRIPES" not in os.environ:
-            library.mkl_serv_set_num_stripes(1 if thread_count % 2 else -1)
+        library, is_odd = ctypes.CDLL(torch._C.__file__), thread_count > 1 and thread_count % 2
+        if is_odd and hasattr(library, "mkl_serv_set_num_stripes"):
+            library.mkl_serv_set_num_stripes(1)
 
 
 @contextmanager
