@@ -5,7 +5,7 @@ from contextlib import suppress
 from dataclasses import replace
 
 from gradmesh.client.cluster import Cluster
-from gradmesh.client.states import read_durable_state
+from gradmesh.client.states import StateCache, read_durable_state
 from gradmesh.errors import GradmeshError
 from gradmesh.protocol import AmendmentConflictError
 from gradmesh.provisioning.kit import AMENDMENTS_FILE_NAME
@@ -26,8 +26,9 @@ def fetch_amendments(cluster: Cluster) -> tuple[bytes, ...]:
     answers = cluster.query_members(Query(attachment="amendments")).answers
     logged = {answer.status.index: answer.signed_amendments for answer in answers}
     if cluster.run is not None and not answers:
+        cache = StateCache()
         for index in cluster.membership.members:
-            if state := read_durable_state(cluster.run.get_state_directory(index)):
+            if state := read_durable_state(cluster.run.get_state_directory(index), cache):
                 logged[index] = state.hard_state.amendments
     membership = replace(cluster.kit, signed_amendments=()).create_membership()
     for index, signed_amendments in sorted(logged.items()):

@@ -15,19 +15,24 @@ from gradmesh.protocol import (
     Checkpoint,
     Finding,
     Membership,
+    ProtocolSettings,
+    ReplayCache,
     Store,
     StoredState,
     is_job_over,
     read_stored_state,
 )
 from gradmesh.provisioning.kit import (
+    AUTHORITY_FILE_NAME,
     CERTIFICATE_FILE_NAME,
     MANIFEST_FILE_NAME,
     Kit,
+    create_membership,
     load_kit,
+    read_kit_file,
     read_manifest,
-    read_membership,
 )
+from gradmesh.provisioning.manifest import Manifest
 from gradmesh.storage.segments import CorruptLogError
 from gradmesh.storage.snapshot import read_store
 from gradmesh.worker.event_log import read_event_messages
@@ -38,6 +43,24 @@ CorruptionHandler = Callable[[CorruptLogError], None]
 ResultType = TypeVar("ResultType")
 
 
+class StateCache:
+    """What a command reuses while it reads the state directories of many workers."""
+
+    def __init__(self) -> None:
+        self._jobs: dict[tuple[bytes, bytes], tuple[Manifest, ProtocolSettings, ReplayCache]] = {}
+
+    def open_job(self, directory: Path) -> tuple[JobContext, ReplayCache]:
+        """Each directory has its own copy of the manifest, which an attacker can replace."""
+        signed_manifest = read_kit_file(directory / MANIFEST_FILE_NAME)
+        authority_pem = read_kit_file(directory / AUTHORITY_FILE_NAME)
+        if (key := (signed_manifest, authority_pem)) not in self._jobs:
+            manifest = read_manifest(directory)
+            self._jobs[key] = manifest, manifest.create_protocol_settings(), {}
+        manifest, settings, replay_cache = self._jobs[key]
+        membership = create_membership(manifest, authority_pem, ())
+        return JobContext(manifest, settings, membership), replay_cache
+
+
 def is_state_directory(path: Path) -> bool:
     return path_exists(path / MANIFEST_FILE_NAME) and not path_exists(path / CERTIFICATE_FILE_NAME)
 
@@ -46,16 +69,18 @@ def read_state_directory(
     directory: Path,
     convert: Callable[[Store, StoredState], ResultType],
     handle_corruption: CorruptionHandler | None = None,
+    cache: StateCache | None = None,
 ) -> ResultType | None:
     """Return `convert(store, state)`, or None without a log. The store is open during that call."""
 
     def convert_store(store: Store) -> ResultType | None:
         if not is_state_directory(directory):
             return None
-        manifest, membership = read_manifest(directory), read_membership(directory, ())
-        context = JobContext(manifest, manifest.create_protocol_settings(), membership)
+        context, replay_cache = (cache or StateCache()).open_job(directory)
         store = select_readable_store(directory, store, context)
-        state = read_stored_state(store, context.settings, membership)
+        state = read_stored_state(
+            store, context.settings, context.membership, replay_cache if cache else None
+        )
         return convert(store, state) if state else None
 
     try:
@@ -66,8 +91,8 @@ def read_state_directory(
     return None
 
 
-def read_durable_state(directory: Path) -> StoredState | None:
-    return read_state_directory(directory, lambda _, state: state)
+def read_durable_state(directory: Path, cache: StateCache | None = None) -> StoredState | None:
+    return read_state_directory(directory, lambda _, state: state, cache=cache)
 
 
 def read_durable_states(run: RunDirectory, kit: Kit) -> tuple[dict[int, StoredState], Membership]:
@@ -98,9 +123,12 @@ def _read_authentic_states(
     verifier = StateVerifier(context.settings, membership, signer)
 
     def iterate_states() -> Iterator[tuple[StoredState, Checkpoint | None]]:
+        cache = StateCache()
         for index in sorted(indexes):
             directory = run.get_state_directory(index)
-            pair = read_state_directory(directory, attach_start_checkpoint, handle_corruption)
+            pair = read_state_directory(
+                directory, attach_start_checkpoint, handle_corruption, cache
+            )
             if pair and pair[0].hard_state.owner.index == index and verifier.is_authentic(pair[0]):
                 yield pair
 
@@ -117,7 +145,9 @@ def read_findings(run: RunDirectory, indexes: Iterable[int]) -> tuple[Finding, .
     )
 
 
-def read_progress(directory: Path, membership: Membership | None = None) -> WorkerProgress:
+def read_progress(
+    directory: Path, membership: Membership | None = None, cache: StateCache | None = None
+) -> WorkerProgress:
     """An amendment of `membership` may have extended the job since this worker finished."""
 
     def describe_progress(store: Store, state: StoredState) -> WorkerProgress:
@@ -131,4 +161,4 @@ def read_progress(directory: Path, membership: Membership | None = None) -> Work
             and (membership is None or is_job_over(state.committed.ledger, membership)),
         )
 
-    return read_state_directory(directory, describe_progress) or WorkerProgress()
+    return read_state_directory(directory, describe_progress, cache=cache) or WorkerProgress()

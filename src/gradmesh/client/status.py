@@ -17,7 +17,7 @@ from gradmesh.client.queries import query_all_workers
 from gradmesh.client.rejected_files import collect_rejected_files
 from gradmesh.client.reported_rounds import merge_reported_rounds
 from gradmesh.client.run_directory import RunDirectory
-from gradmesh.client.states import read_progress
+from gradmesh.client.states import StateCache, read_progress
 from gradmesh.client.views import (
     find_failed_changes,
     has_pending_extension,
@@ -155,12 +155,13 @@ def _add_local_processes(
     workers: dict[int, WorkerSummary], cluster: Cluster, run: RunDirectory, *, has_view: bool
 ) -> None:
     liveness_seconds = compute_local_timeout(cluster.job.network, len(workers))
+    cache = StateCache()
     for index, worker in workers.items():
         worker.pid = run.process_table.find_pid(index)
         row = run.process_table.rows[index].copy()
         worker.round = int(row["round"])
         if worker.pid is None or not row["is_active"]:
-            progress = read_progress(run.get_state_directory(index), cluster.membership)
+            progress = read_progress(run.get_state_directory(index), cluster.membership, cache)
             worker.round, worker.loss = max(worker.round, progress.round), progress.loss or None
             idle_state: WorkerStateName = "stopped" if worker.pid is None else "recovering"
             worker.state = "finished" if progress.is_finished else idle_state

@@ -9,7 +9,7 @@ from collections.abc import Collection
 from dataclasses import dataclass
 
 from gradmesh.client.process_table import NO_EXIT_CODE, is_process_suspended
-from gradmesh.client.states import read_progress
+from gradmesh.client.states import StateCache, read_progress
 from gradmesh.client.stop import send_signal
 from gradmesh.errors import DivergenceError, GradmeshError, InputError
 from gradmesh.launcher.amendment_sender import AmendmentSender
@@ -146,6 +146,7 @@ class Launcher:
             self._processes.stop_workers(range(self._membership.index_count))
             table.header["fault_digest"] = self._injector.digest
         self._processes.stop_workers(self._membership.former_members)
+        cache = StateCache()
         for index in self._membership.members:
             row = self._rows[index]
             if pid := self._processes.find_pid(index):
@@ -153,7 +154,8 @@ class Launcher:
                 send_signal(pid, signal.SIGCONT)
                 self._restarts[index] = _Restart(int(row["step_index"]))
             else:
-                progress = read_progress(self._run.get_state_directory(index), self._membership)
+                directory = self._run.get_state_directory(index)
+                progress = read_progress(directory, self._membership, cache)
                 self._run.process_table.clear_row(index)
                 row["is_finished"], row["position"] = progress.is_finished, progress.position
                 row["round"] = max(row["round"], progress.round)

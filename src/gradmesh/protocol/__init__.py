@@ -30,6 +30,7 @@ from gradmesh.protocol.progress.replica import replay_log
 from gradmesh.protocol.progress.schedule import sum_remaining_factors
 from gradmesh.protocol.progress.steering import ROUNDS_KEY, compute_average_span, is_job_over
 from gradmesh.protocol.progress.stored_state import (
+    ReplayCache,
     StoredState,
     create_stored_state,
     read_stored_state,
@@ -199,6 +200,7 @@ __all__ = [
     "QueueName",
     "Record",
     "ReferenceModel",
+    "ReplayCache",
     "Roster",
     "Rosters",
     "RoundInput",

@@ -58,7 +58,7 @@ class Kit:
 
     def create_membership(self) -> Membership:
         authority_pem = self.credentials.authority_pem
-        return _create_membership(self.manifest, authority_pem, self.signed_amendments)
+        return create_membership(self.manifest, authority_pem, self.signed_amendments)
 
     def get_row_count(self, index: int) -> int:
         """Return the row count with which a worker was provisioned or added."""
@@ -202,10 +202,10 @@ def read_membership(directory: Path, signed_amendments: tuple[bytes, ...]) -> Me
     """Apply amendments to the manifest of a kit or a state directory."""
     manifest = read_manifest(directory)
     authority_pem = read_file(directory / AUTHORITY_FILE_NAME)
-    return _create_membership(manifest, authority_pem, signed_amendments)
+    return create_membership(manifest, authority_pem, signed_amendments)
 
 
-def _create_membership(
+def create_membership(
     manifest: Manifest, authority_pem: bytes, signed_amendments: tuple[bytes, ...]
 ) -> Membership:
     def verify_amendment(signed: bytes) -> Amendment:

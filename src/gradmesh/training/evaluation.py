@@ -171,7 +171,7 @@ def _create_evaluation(
 
 
 def _evaluate_records(records: Sequence[HistogramRecord]) -> GroupEvaluation:
-    histogram = merge_records(map(spread_pools, records))
+    histogram = merge_records(records, spread_pools)
     metrics = asdict(histogram.compute_metrics())
     calibration, ranges = histogram.compute_calibration(), compute_ranking_ranges(records)
     for name, (low, high) in ranges.items():

@@ -1,12 +1,15 @@
 """Pools the bins and groups of histograms that leave their site, so that none shows single rows."""
 
-from collections import defaultdict
+from bisect import bisect_left
 from collections.abc import Mapping, Sequence
+from functools import partial
+from itertools import accumulate, repeat
 
 import numpy as np
 from msgspec.structs import replace
+from numpy.typing import NDArray
 
-from gradmesh.training.metrics import HistogramRecord, merge_records
+from gradmesh.training.metrics import Bins, HistogramRecord, list_bins, merge_records
 
 OTHER_GROUP_NAME = "(other)"
 _MAX_PART_COUNT = 16
@@ -26,17 +29,18 @@ def pool_histograms(
     return {name: _pool_bins(record, min_row_count) for name, record in groups.items()}
 
 
-def spread_pools(record: HistogramRecord) -> HistogramRecord:
+def spread_pools(record: HistogramRecord) -> Bins:
     """Spread each label's rows evenly over their pool. Ties would lower the precision."""
-    bins = defaultdict[int, list[int]](lambda: [0, 0])
-    for index, counts in record.bins.items():
-        size = record.pool_sizes.get(index, 1)
-        for label, count in enumerate(counts):
-            part_count = min(count, max(size, 1), _MAX_PART_COUNT)
-            for part in range(part_count):
-                offset = size * (2 * part + 1) // (2 * part_count)
-                bins[index + offset][label] += (count + part) // part_count
-    return replace(record, bins={index: (n, p) for index, (n, p) in bins.items()}, pool_sizes={})
+    indexes, counts = list_bins(record)
+    sizes, counts = np.tile(_list_pool_sizes(record), 2), counts.ravel()
+    part_counts = np.minimum(counts, sizes.clip(1, _MAX_PART_COUNT))
+    # Each part has the position in `counts` of its label and bin.
+    positions = np.repeat(np.arange(len(counts)), part_counts)
+    parts = np.arange(len(positions)) - (part_counts.cumsum() - part_counts)[positions]
+    labels, columns = np.divmod(positions, len(indexes))
+    offsets = sizes[positions] * (2 * parts + 1) // (2 * part_counts[positions])
+    row_counts = (counts[positions] + parts) // part_counts[positions]
+    return indexes[columns] + offsets, np.array([labels == 0, labels == 1]) * row_counts
 
 
 def compute_ranking_ranges(records: Sequence[HistogramRecord]) -> dict[str, tuple[float, float]]:
@@ -44,24 +48,24 @@ def compute_ranking_ranges(records: Sequence[HistogramRecord]) -> dict[str, tupl
     if all(size <= 1 for record in records for size in record.pool_sizes.values()):
         return {}
     worst, best = (
-        merge_records(
-            _separate_labels(record, label) for record in records
-        ).compute_ranking_bounds()
+        merge_records(records, partial(_separate_labels, label)).compute_ranking_bounds()
         for label in (0, 1)
     )
     return {name: (worst[name][0], best[name][1]) for name in best}
 
 
-def _separate_labels(record: HistogramRecord, upper_label: int) -> HistogramRecord:
+def _list_pool_sizes(record: HistogramRecord) -> NDArray[np.int64]:
+    return np.fromiter(map(record.pool_sizes.get, record.bins, repeat(1)), np.int64)
+
+
+def _separate_labels(upper_label: int, record: HistogramRecord) -> Bins:
     """Move the rows with `upper_label` to the last bin of their pool."""
-    bins = defaultdict[int, list[int]](lambda: [0, 0])
-    for index, counts in record.bins.items():
-        bins[index + max(record.pool_sizes.get(index, 1) - 1, 0)][upper_label] += counts[
-            upper_label
-        ]
-        bins[index][1 - upper_label] += counts[1 - upper_label]
-    filled_bins = {index: (n, p) for index, (n, p) in bins.items() if n or p}
-    return replace(record, bins=filled_bins, pool_sizes={})
+    indexes, counts = list_bins(record)
+    is_upper = np.arange(2)[:, None] == upper_label
+    indexes = np.append(indexes, indexes + np.maximum(_list_pool_sizes(record) - 1, 0))
+    counts = np.hstack([counts * ~is_upper, counts * is_upper])
+    is_filled = counts.any(axis=0)
+    return indexes[is_filled], counts[:, is_filled]
 
 
 def _pool_bins(record: HistogramRecord, min_row_count: int) -> HistogramRecord:
@@ -75,13 +79,15 @@ def _pool_bins(record: HistogramRecord, min_row_count: int) -> HistogramRecord:
     owners = owners[sums[:, 0].cumsum().searchsorted(row_counts.cumsum())]
     bins, pool_sizes = dict[int, tuple[int, int]](), dict[int, int]()
     for members in (np.flatnonzero(owners == owner) for owner in np.unique(owners)):
-        for pool, center in _find_pools(row_counts[members].tolist(), min_row_count):
-            pooled, index = members[pool], int(indexes[members[center]])
+        member_indexes, member_counts = indexes[members].tolist(), row_counts[members].tolist()
+        label_counts = counts[members].T.tolist()
+        for pool, center in _find_pools(member_counts, min_row_count):
+            index = member_indexes[center]
             # The rows of a bin that needs no pooling stay tied.
-            if row_counts[pooled].max() < min_row_count:
-                index = int(indexes[pooled[0]])
-                pool_sizes[index] = int(indexes[pooled[-1]]) - index + 1
-            bins[index] = tuple(counts[pooled].sum(axis=0).tolist())
+            if max(member_counts[pool]) < min_row_count:
+                index = member_indexes[pool.start]
+                pool_sizes[index] = member_indexes[pool.stop - 1] - index + 1
+            bins[index] = sum(label_counts[0][pool]), sum(label_counts[1][pool])
     pooled_sums = list(map(tuple, calibration.tolist()))
     return replace(record, bins=bins, calibration=pooled_sums, pool_sizes=pool_sizes)
 
@@ -93,7 +99,7 @@ def _find_pools(row_counts: Sequence[int], min_row_count: int) -> list[tuple[sli
         pool_size += row_counts[start]
         remaining_count -= row_counts[start]
         if start == 0 or min(pool_size, remaining_count) >= min_row_count:
-            offset = np.cumsum(row_counts[start:stop]).searchsorted(pool_size / 2)
-            pools.append((slice(start, stop), start + int(offset)))
+            offset = bisect_left(list(accumulate(row_counts[start:stop])), pool_size / 2)
+            pools.append((slice(start, stop), start + offset))
             stop, pool_size = start, 0
     return pools

@@ -1,7 +1,7 @@
 """Classification metrics from score histograms, which stream and merge in constant memory."""
 
-from collections.abc import Iterable
-from itertools import pairwise
+from collections.abc import Callable, Iterable
+from itertools import chain, pairwise
 from typing import Annotated, Any
 
 import numpy as np
@@ -20,6 +20,8 @@ _MAX_EXTRA_BITS, _MAX_FILLED_BIN_COUNT = 20, 1 << 15
 _CALIBRATION_EDGES = (0.0, 0.001, 0.003, 0.01, 0.03, *np.linspace(0, 1, 11)[1:].tolist())
 _CALIBRATION_BIN_COUNT = len(_CALIBRATION_EDGES) - 1
 
+# The index of each bin, which can recur, and a row of its counts for each label.
+Bins = tuple[NDArray[np.int64], NDArray[np.int64]]
 _Count = Annotated[int, Meta(ge=0, le=2**50)]
 _Sum = Annotated[float, Meta(ge=0)]
 _CalibrationLength = Meta(min_length=_CALIBRATION_BIN_COUNT, max_length=_CALIBRATION_BIN_COUNT)
@@ -80,6 +82,11 @@ class HistogramRecord(Struct, frozen=True, kw_only=True):
         return sum(count for count, _, _ in self.calibration)
 
 
+def list_bins(record: HistogramRecord) -> Bins:
+    counts = np.fromiter(chain.from_iterable(record.bins.values()), np.int64)
+    return np.fromiter(record.bins, np.int64), counts.reshape(-1, 2).T
+
+
 class ScoreHistogram:
     """The row count for each label and logit bin, and the sums that the exact metrics need."""
 
@@ -130,10 +137,9 @@ class ScoreHistogram:
             squared_error_sum=self._squared_error_sum,
         )
 
-    def add_record(self, record: HistogramRecord) -> None:
-        """Add the rows of another histogram."""
-        counts = np.array(list(record.bins.values())).T
-        self._add_bins(np.array(list(record.bins)), counts, record.extra_bits)
+    def add_record(self, record: HistogramRecord, bins: Bins | None = None) -> None:
+        """Add the rows of another histogram. `bins` can have them at other indexes."""
+        self._add_bins(*(bins or list_bins(record)), record.extra_bits)
         self._calibration += record.calibration
         self._log_loss_sum += record.log_loss_sum
         self._squared_error_sum += record.squared_error_sum
@@ -199,10 +205,12 @@ class ScoreHistogram:
         self._indexes, self._extra_bits = indexes[starts], bits
 
 
-def merge_records(records: Iterable[HistogramRecord]) -> ScoreHistogram:
+def merge_records(
+    records: Iterable[HistogramRecord], get_bins: Callable[[HistogramRecord], Bins] = list_bins
+) -> ScoreHistogram:
     histogram = ScoreHistogram()
     for record in records:
-        histogram.add_record(record)
+        histogram.add_record(record, get_bins(record))
     return histogram
 
 

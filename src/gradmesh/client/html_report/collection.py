@@ -16,6 +16,7 @@ from gradmesh.client.descriptions import describe_wait, list_membership_warnings
 from gradmesh.client.queries import query_all_workers
 from gradmesh.client.states import is_state_directory
 from gradmesh.client.status import get_job_status
+from gradmesh.client.views import select_view
 from gradmesh.errors import GradmeshError
 from gradmesh.monitoring.history import HISTORY_FILE_NAME, History, read_history
 from gradmesh.protocol import MemberStatus
@@ -82,7 +83,8 @@ def _read_state_directory(directory: Path) -> ReportSource:
 def _collect_histories(cluster: Cluster, candidates: Iterable[int]) -> list[History]:
     indexes = list(islice(_interleave_sites(cluster, candidates), _MAX_HISTORY_COUNT))
     addresses = {i: address for i, address in cluster.get_addresses().items() if i in indexes}
-    answers = query_all_workers(cluster.kit, addresses, Query(attachment="history")).answers
+    view = select_view(cluster.query_members().statuses, cluster)
+    answers = query_all_workers(cluster.kit, addresses, Query(attachment="history"), view).answers
     histories = {answer.status.index: answer.history for answer in answers}
     if run := cluster.run:
         job_id = cluster.kit.manifest.job_id

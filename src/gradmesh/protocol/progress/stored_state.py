@@ -1,8 +1,10 @@
 """Reads what a worker has stored: at its start, and for commands that need no running worker."""
 
+from collections.abc import Hashable
 from contextlib import suppress
 from dataclasses import dataclass, field
 
+from msgspec import msgpack
 from msgspec.structs import replace
 
 from gradmesh.errors import GradmeshError
@@ -17,12 +19,18 @@ from gradmesh.protocol.progress.job_state import (
     decode_job_state,
     prune_job_states,
 )
+from gradmesh.protocol.progress.ledger import RestoreUpdate, StepUpdate
 from gradmesh.protocol.reduce.clip_state import read_clip_summary
 from gradmesh.protocol.wire.checkpoints import read_checkpoint
 from gradmesh.protocol.wire.entries import CheckpointId, Entry, EntryId
 from gradmesh.protocol.wire.pushes import Contribution, RoundInput
 from gradmesh.protocol.wire.records import HardState, Store, decode_record
 from gradmesh.protocol.wire.settings import ProtocolSettings
+from gradmesh.protocol.wire.signatures import compute_digest
+
+# Each state that the logs of one manifest have reached, by all of the inputs that lead to it. The
+# workers of a job have the same entries, so a command that reads all logs applies each only once.
+ReplayCache = dict[Hashable, tuple[JobState, StepUpdate | RestoreUpdate | None]]
 
 
 @dataclass(slots=True)
@@ -75,7 +83,10 @@ def create_stored_state(
 
 
 def read_stored_state(
-    store: Store, settings: ProtocolSettings, membership: Membership
+    store: Store,
+    settings: ProtocolSettings,
+    membership: Membership,
+    cache: ReplayCache | None = None,
 ) -> StoredState | None:
     """Apply the stored amendments to `membership`. Return None if `store` has no record.
 
@@ -109,9 +120,12 @@ def read_stored_state(
             raise
         state = _read_base(store, replace(hard_state, base=base), segment, settings, membership)
     state.contributions, state.round_input = contributions, round_input
+    if cache is not None:
+        key = state.hard_state.base, tuple(membership.signed_amendments)
+        state.states[state.base.index], _ = cache.setdefault(key, (state.head, None))
     for item in items:
         if item.id.index > state.base.index:
-            _append_item(state, item, store, settings, membership)
+            _append_item(state, item, store, settings, membership, {} if cache is None else cache)
     return state
 
 
@@ -149,6 +163,7 @@ def _append_item(
     store: Store,
     settings: ProtocolSettings,
     membership: Membership,
+    cache: ReplayCache,
 ) -> None:
     header = item.header
     if header.parent != state.head.entry:
@@ -156,15 +171,23 @@ def _append_item(
     summary = read_clip_summary(header)
     needs_vector = summary is not None and summary.has_calibration
     entry = read_entry(store, item) if needs_vector else Entry(item.signed)
-    owner = state.hard_state.owner
-    try:
-        head, stored, _ = advance_job_state(state.head, entry, settings, membership, owner)
-    except ValueError as error:
-        raise GradmeshError(
-            f"The commit log does not replay: {error}. Install the release that wrote it."
-        ) from None
-    stored.entry, stored.location, stored.byte_count = None, item.location, item.byte_count
-    state.entries.append(stored)
+    owner, parent = state.hard_state.owner, state.head
+    calibration = entry.vector and entry.vector.calibration
+    # The cache keeps `parent` alive, so no other state can get its `id`.
+    key = id(parent), item.id, compute_digest(msgpack.encode(calibration))
+    if key not in cache:
+        try:
+            head, stored, _ = advance_job_state(parent, entry, settings, membership, owner)
+        except ValueError as error:
+            raise GradmeshError(
+                f"The commit log does not replay: {error}. Install the release that wrote it."
+            ) from None
+        cache[key] = head, stored.update
+    head, update = cache[key]
+    step_index = parent.plan.get_cursor(owner.index)
+    state.entries.append(
+        StoredEntry(item.signed, item.byte_count, None, item.location, update, step_index)
+    )
     state.states[header.index] = head
     if header.commits_parent:
         state.committed_index = header.parent.index
