@@ -8,6 +8,7 @@ each amendment to each other.
 import dataclasses
 import fcntl
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
@@ -33,6 +34,8 @@ from gradmesh.provisioning.shard_identity import compute_row_digest
 from gradmesh.transport.certificates import Authority
 
 _LOCK_FILE_NAME = "members.lock"
+# Concurrent syncs share journal commits.
+_WRITER_THREAD_COUNT = 16
 
 
 @contextmanager
@@ -90,15 +93,19 @@ def store_amendments(cluster: Cluster, signed_amendments: tuple[bytes, ...]) -> 
     # This comes first, because an amendment that cannot be decoded would damage the kit.
     membership = kit.create_membership()
     update_amendments(cluster.kit_directory, signed_amendments)
-    failures = []
-    for index in sorted(set(range(membership.index_count)) - membership.revoked_indexes):
+
+    def update_worker_kit(index: int) -> str | None:
         directory = get_worker_kit_directory(cluster.kit_directory, index)
         try:
             if path_exists(directory):
                 update_amendments(directory, signed_amendments)
         except (OSError, GradmeshError) as error:
-            failures.append(f"{directory}: {error}")
-    return failures
+            return f"{directory}: {error}"
+        return None
+
+    indexes = sorted(set(range(membership.index_count)) - membership.revoked_indexes)
+    with ThreadPoolExecutor(_WRITER_THREAD_COUNT) as executor:
+        return list(filter(None, executor.map(update_worker_kit, indexes)))
 
 
 def deliver_amendments(path: Path, *, is_retry: bool = True) -> list[int]:
