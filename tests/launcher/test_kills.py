@@ -1,6 +1,7 @@
 """SIGKILL of workers, of the launcher and of everything, followed by the same command."""
 
 import json
+import os
 import random
 import shutil
 import signal
@@ -15,8 +16,7 @@ from gradmesh.client.run_directory import RunDirectory
 from gradmesh.client.states import read_durable_state
 from gradmesh.client.stop import send_signal
 from gradmesh.launcher import run_setup
-from gradmesh.provisioning import kit, provision
-from gradmesh.storage.files import write_atomically
+from gradmesh.provisioning import kit
 from tests.workspace import ENDLESS_ROUNDS, HOLD_SECONDS, TRAIN, wait_until
 
 
@@ -148,14 +148,14 @@ def test_the_set_up_resumes_after_an_interruption_at_any_write(workspace, monkey
     job_path = workspace.create_fraud_job(worker_count=2, rounds=20)
     remaining_writes = [0]
 
-    def write_until_interrupted(*arguments):
-        remaining_writes[0] -= 1
+    def open_until_interrupted(path, flags, *arguments, **keywords):
+        remaining_writes[0] -= bool(flags & os.O_EXCL)
         if remaining_writes[0] < 0:
             raise Interruption
-        write_atomically(*arguments)
+        return open_file(path, flags, *arguments, **keywords)
 
-    for module in (kit, provision, run_setup):
-        monkeypatch.setattr(module, "write_atomically", write_until_interrupted)
+    open_file = os.open
+    monkeypatch.setattr(os, "open", open_until_interrupted)
     # The record, the authority's key, and four files in each of three kits.
     for write_count in range(14):
         run = RunDirectory(workspace.path / f"run-{write_count}")
@@ -166,7 +166,7 @@ def test_the_set_up_resumes_after_an_interruption_at_any_write(workspace, monkey
         with run_setup.open_run(job_path, run):
             directories = [run.kits_directory, *run.kits_directory.glob("worker-*")]
             kits = [kit.load_kit(directory) for directory in directories]
-        assert len(kits) == 3
+        assert (len(kits), remaining_writes[0]) == (3, 100 - 14)
         assert len({(k.credentials.authority_pem, k.signed_manifest) for k in kits}) == 1
 
 
