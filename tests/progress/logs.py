@@ -28,10 +28,11 @@ class JobLog:
     certification_delay = 2
     checkpoint_size = 1000
 
-    def __init__(self, worker_count=6, rounds=1000, **settings):
+    def __init__(self, worker_count=6, rounds=1000, label_rates=None, **settings):
         factors = tuple(1 - position / rounds for position in range(rounds))
         self.settings = ProtocolSettings(rounds=rounds, **{"rate_factors": factors} | settings)
-        members, self._amendments = [Member(i, "site") for i in range(worker_count)], {}
+        rates, self._amendments = label_rates or [None] * worker_count, {}
+        members = [Member(i, "site", positive_rate=rate) for i, rate in enumerate(rates)]
         self.membership = Membership([Site("site", ("site",))], members, self._amendments.get)
         self.ledger = create_ledger(self.settings, self.membership)
         self.head, self.updates, self.events = EntryId(), [], []

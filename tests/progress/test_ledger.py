@@ -61,15 +61,15 @@ def start_churn(log):
         log.append_rounds(1, [index])
 
 
-def test_later_steps_repay_a_debt_with_a_small_surplus():
+def test_later_steps_repay_a_debt_at_once():
     log = JobLog(30)
     start_churn(log)
     log.append_rounds(297)
     log.append_rounds(50, [7])
     assert log.summarize_weights().missing_workers == (7,)
-    assert log.updates[-1].absent_shards == (7,) and log.plan.weight_factors[7] == 1.5
-    assert log.append_round().shard_factors[7] == 1.5
-    log.append_rounds(370)
+    assert log.updates[-1].absent_shards == (7,) and log.plan.weight_factors[7] == 2
+    assert log.append_round().shard_factors[7] == 2
+    log.append_rounds(60)
     assert not log.plan.weight_factors
     assert not log.finish_job().missing_workers and log.plan.round == 1000
     assert log.compute_shares() == pytest.approx([1] * 30, abs=3e-3)
@@ -146,7 +146,7 @@ def test_an_early_best_version_gets_the_weight_of_a_worker_that_was_absent_then(
     assert 200 <= log.ledger.model.step_count <= max_step_count
 
 
-@pytest.mark.parametrize(("clip_factor", "is_clipped"), [(0.8, False), (0.5, True)])
+@pytest.mark.parametrize(("clip_factor", "is_clipped"), [(0.6, False), (0.375, True)])
 def test_a_clip_removes_the_repayment_first(clip_factor, is_clipped):
     log = JobLog(30)
     log.append_rounds(300)
@@ -280,10 +280,10 @@ def test_earlier_churn_does_not_prevent_the_restore_of_a_late_absence():
 def test_one_extension_serves_later_absences_too():
     log = JobLog(30)
     for index in range(1, 6):
-        log.append_rounds(40)
-        log.append_rounds(60, [index])
+        log.append_rounds(10)
+        log.append_rounds(30, [index])
     assert not log.finish_job().missing_workers
-    assert 40 < log.ledger.extension_rounds <= 60 and not count_restores(log)
+    assert 20 < log.ledger.extension_rounds <= 30 and not count_restores(log)
     assert log.compute_shares() == pytest.approx([1] * 30, abs=1e-3)
 
 
@@ -509,7 +509,7 @@ def test_large_checkpoints_are_rare():
 
 
 def test_frequent_departures_write_at_most_as_many_checkpoints_as_the_period():
-    log, indexes = JobLog(40, rounds=100_000), set()
+    log, indexes = JobLog(40, rounds=100_000, rate_factors=()), set()
     log.checkpoint_size = 2**28
     for count in range(200):
         for absent in ([count % 40], (), (), (), ()):

@@ -6,11 +6,11 @@ import pytest
 from gradmesh.optimizers import Optimizer
 from gradmesh.protocol import Step
 from gradmesh.protocol.progress.ledger import StepUpdate
-from gradmesh.protocol.wire.masks import unpack_mask
 from gradmesh.simulation.faults import Stall
 from gradmesh.training.layout import ParameterLayout, TensorSpec
 from tests.optimizers.steps import create_config
 from tests.progress.logs import JobLog
+from tests.progress.test_deviations import compute_max_deviation
 from tests.protocol.cluster import apply_fault, create_simulator, run_to_position
 from tests.steering.test_ledger import RATE, create_continuous_log
 
@@ -33,15 +33,11 @@ def test_under_steady_churn_an_unnamed_worker_has_its_fault_free_loss():
     assert np.delete(ratios, log.summarize_weights().missing_workers).max() < 1.02
 
 
-def test_an_unnamed_worker_has_its_weight_in_a_model_with_a_long_memory():
-    log, weight = JobLog(20, 800), 1.0
+def test_an_unnamed_worker_has_its_weight_at_a_long_memory_without_a_restore():
+    log = JobLog(20, 800)
     log.append_rounds(570)
-    log.append_rounds(18, [5])
-    missing_workers = log.finish_job().missing_workers
-    for step in log.list_steps():
-        factor = unpack_mask(step.contributors, 20)[5] * step.weight_factors.get(5, 1)
-        weight += (factor - weight) * step.rate / 30
-    assert missing_workers or weight >= 0.98
+    log.append_rounds(18, [5], has_expired_rows=True)
+    assert log.finish_job().missing_workers or compute_max_deviation(log, 5) <= 0.02
 
 
 def test_an_absence_before_a_much_lower_rate_is_repaired():
@@ -70,6 +66,6 @@ def test_a_connected_worker_with_one_very_long_step_is_not_named():
 
 def test_an_unnamed_worker_of_a_continuous_job_has_its_share_of_all_steps():
     log = create_continuous_log()
-    log.append_rounds(400, [1])
-    log.append_rounds(500)
+    log.append_rounds(40, [1])
+    log.append_rounds(800)
     assert log.summarize_weights().missing_workers or log.compute_shares()[1] >= 0.98

@@ -125,7 +125,7 @@ def test_no_extension_is_made_at_a_rate_that_cannot_repair_the_absence():
 
 
 def test_a_lower_rate_does_not_remove_a_recent_absence_from_the_model():
-    log = JobLog(4)
+    log = JobLog(4, max_repair_ratio=0)
     log.append_rounds(800)
     log.append_rounds(15, [1])
     log.append_amendment("set", overrides={RATE: 0.01})

@@ -2,11 +2,13 @@
 
 A worker's *share* of a step is the learning rate times its part of the step's gradient. Its *debt*
 is the share that it lacks against a worker that has been in every step. A model that forgets
-nothing lacks exactly that. One that forgets quickly lacks the worker's *deficits*: moving averages
-of its absence from the latest steps.
+nothing lacks exactly that. One that forgets has one of the worker's *deviations*: the debt, with
+each step discounted by that model's memory. A deviation is negative after too much weight.
 """
 
 import math
+from collections.abc import Container
+from typing import TypeVar
 
 import numpy as np
 from msgspec import Struct
@@ -28,16 +30,21 @@ TARGET_TOLERANCE = WEIGHT_TOLERANCE / 2
 RECENT_DISCOUNT = 0.1
 # In an outage, more than this fraction of the objective's weight leaves together.
 OUTAGE_FRACTION = 0.1
-# This part of `deficit` counts in a job that has had churn, while it lacks a member.
-CHURN_DEFICIT_FACTOR = 0.25
-# The time constant of `deficit` is this part of the job at the peak learning rate.
+# This part of a deviation still bounds the loss of a hotspot. It counts in a continuous job, and in
+# one that has had churn, while it lacks a member.
+LOSS_DEVIATION_FACTOR = 0.25
+# A memory is long if it exceeds this part of the job at the peak learning rate.
 _MEMORY_FRACTION = 0.01
 # A model that forgets faster follows the latest steps, as `recent_deficit` does.
 _SHORTEST_MEMORY = 2
 # With momentum, Adam oscillates for this many steps at that rate, if the job is long enough.
 _MIN_MEMORY, _MAX_MEMORY_FRACTION = 5, 0.025
-# A model can forget much faster than that. Each of `fast_deviations` has this part of its memory.
-_FAST_MEMORY_FRACTIONS = 1 / np.array([4**power for power in range(1, 8)])
+# A worker is at its limit if the clip leaves it less than this part of a repayment.
+_MIN_RETAINED_SURPLUS = 0.25
+# The time constants of `deviations`, in steps at the job's highest peak rate.
+_MEMORIES = np.array([5**power / 2 ** (power + 2) for power in range(18)])
+
+_Values = TypeVar("_Values", float, NDArray[np.float64])
 
 ACCOUNT_TYPE = np.dtype(
     [
@@ -51,12 +58,10 @@ ACCOUNT_TYPE = np.dtype(
         ("missed_rate", "<f8"),  # The sum of their rates, and of extensions before it was expected.
         ("initial_share", "<f8"),  # `ModelProgress.share` before it was expected.
         ("initial_rate", "<f8"),  # `ModelProgress.scheduled_rate` before that.
-        ("deficit", "<f8"),  # Discounted in proportion to the learning rate.
-        ("surplus", "<f8"),  # As `deficit`, for the weight that its repayment has added.
-        ("fast_deviations", "<f8", len(_FAST_MEMORY_FRACTIONS)),  # Both, with shorter memories.
-        ("former_deficit", "<f8"),  # The larger of the two when the peak rate was lowered.
+        ("deviations", "<f8", len(_MEMORIES)),  # In the unit of `ModelProgress.memory_shares`.
+        ("deficit", "<f8"),  # As `initial_deficit`, for absences under the rules of version 4.
         ("recent_deficit", "<f8"),  # Discounted by `RECENT_DISCOUNT` in each step.
-        ("initial_deficit", "<f8"),  # As `former_deficit`, for the steps before it was expected.
+        ("initial_deficit", "<f8"),  # The discounted part of the steps before it was expected.
         ("average_deficit", "<f8"),  # Its absence from the moving average of a continuous job.
         ("row_deficit", "<f8"),  # The mean part of the median's minibatches that its steps lack.
         ("present_seconds", "<f8"),  # In such a job, the time of its steps since its last absence.
@@ -85,6 +90,8 @@ class ModelProgress(Struct, frozen=True, array_like=True):
         validation_excess: The validation loss that most workers have lost with the latest best
             versions, which the shards with high label rates have preferred.
         former_rate: The highest peak rate that `set` has lowered, or 0.
+        memory: The result of `compute_memory` in the latest step.
+        memory_shares: `share`, discounted as each of `deviations` is. Empty in a converted ledger.
     """
 
     account_bytes: bytes
@@ -100,6 +107,8 @@ class ModelProgress(Struct, frozen=True, array_like=True):
     selected_position: int | None = None
     validation_excess: float = 0.0
     former_rate: float = 0.0
+    memory: float = 0.0
+    memory_shares: tuple[float, ...] = ()
 
     @property
     def accounts(self) -> Table:
@@ -112,8 +121,29 @@ class ModelProgress(Struct, frozen=True, array_like=True):
 
     @property
     def former_speed(self) -> float:
-        """The speed at which `former_deficit` decays, relative to `deficit`."""
+        """The peak rate as a part of the highest one. A model forgets that much more slowly."""
         return min(1.0, self.peak_rate / self.former_rate) if self.former_rate else 1.0
+
+    def get_deviations(self) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
+        """Return `deviations` and `memory_shares`. A converted debt counts as evenly spread."""
+        if self.memory_shares:
+            return self.accounts["deviations"], np.array(self.memory_shares)
+        shares = self.mean_share * self.scheduled_rate / (1 + self.scheduled_factor / _MEMORIES)
+        return self.accounts["debt"][:, None] / (self.share or 1.0) * shares, shares
+
+    def compute_relative_deviations(self) -> NDArray[np.float64]:
+        deviations, shares = self.get_deviations()
+        return deviations / np.where(shares > 0, shares, 1.0)
+
+    def compute_memory_speeds(self) -> NDArray[np.float64]:
+        """Return the discount of each of `deviations` for a schedule's factor of 1."""
+        speeds: NDArray[np.float64] = self.former_speed / _MEMORIES
+        return speeds.clip(max=1 / _SHORTEST_MEMORY)
+
+    def compute_memory_weights(self) -> NDArray[np.float64]:
+        """Return the part of each of `deviations` that names a worker. A long memory has little."""
+        weights: NDArray[np.float64] = np.square(np.square(self.memory / _MEMORIES))
+        return weights.clip(max=1)
 
     def count_rounds_since(self, earlier: "ModelProgress") -> int:
         """Return the rounds that a restore of `earlier` adds. A selected version is at the end."""
@@ -131,30 +161,23 @@ class ModelProgress(Struct, frozen=True, array_like=True):
 
 
 def compute_memory(settings: ProtocolSettings) -> float:
-    """Return the time constant of `deficit`, as a sum of the schedule's factors."""
+    """Return the longest memory that is not long, as a sum of the schedule's factors."""
     rounds = settings.horizon_rounds
     return max(
         _SHORTEST_MEMORY, min(_MIN_MEMORY, _MAX_MEMORY_FRACTION * rounds), _MEMORY_FRACTION * rounds
     )
 
 
-def compute_fast_speeds(model: ModelProgress, settings: ProtocolSettings) -> NDArray[np.float64]:
-    """Return the discount of each of `fast_deviations` for a schedule's factor of 1."""
-    speed = model.former_speed / compute_memory(settings)
-    speeds: NDArray[np.float64] = (speed / _FAST_MEMORY_FRACTIONS).clip(max=1 / _SHORTEST_MEMORY)
-    return speeds
-
-
-def compute_decay(time_constant_count: float) -> float:
-    """Return at least `exp(-time_constant_count)`, with portable bits."""
-    decay = 1 / (1 + min(time_constant_count, 32) / 1024)
+def compute_decay(time_constant_count: _Values) -> _Values:
+    """Return at least `exp(-time_constant_count)`, with portable bits and no subnormal number."""
+    decay = 1 / (1 + time_constant_count / 1024)
     for _ in range(10):
-        decay *= decay
+        decay = decay * decay * (decay > 1e-20)
     return decay
 
 
 def find_decay_position(ratio: float, recent_ratio: float, settings: ProtocolSettings) -> int:
-    """Return the last position from which the two deficits fall by these ratios."""
+    """Return the last position from which short memories and `recent_deficit` fall by these."""
     factor_sum = _bound_logarithm(ratio) * compute_memory(settings)
     position = find_position(settings, factor_sum) if factor_sum else settings.rounds
     step_count = math.ceil(_bound_logarithm(recent_ratio) / RECENT_DISCOUNT)
@@ -183,7 +206,9 @@ def record_step(
     round_sum: RoundSum,
     next_round: int,
     settings: ProtocolSettings,
+    planned_indexes: Container[int],
 ) -> ModelProgress:
+    """`planned_indexes` are the workers to which the round's plan has given a weight factor."""
     accounts, (is_contributing, is_absent, step_counts) = model.copy_accounts(), participation
     rate, factor = round_sum.rate, compute_factor(settings, model.position)
     is_scheduled = model.position == model.max_position
@@ -194,9 +219,16 @@ def record_step(
     accounts["last_round"][is_contributing] = next_round
     accounts["absent_count"] = (accounts["absent_count"] + 1) * is_absent
     share = rate / round_sum.weight
-    factors = _repay_debts(accounts, round_sum, share)
-    clip_factors = {index: value for index, value in factors.items() if value < 1}
-    repaid_factors = {index: value for index, value in factors.items() if value > 1}
+    factors, clip_factors = _record_factors(accounts, round_sum, planned_indexes)
+    deviations, memory_shares = model.get_deviations()
+    decays = np.maximum(1 - factor * model.compute_memory_speeds(), 0)
+    if factors or is_absent.any() or deviations.any():
+        missed_shares = share * is_absent
+        missed_shares[list(factors)] = [share * (1 - value) for value in factors.values()]
+        accounts["debt"] += missed_shares
+        # A subnormal number is slow, and some libraries make the processor flush it to zero.
+        deviations = deviations * decays * (np.abs(deviations) > 1e-9 * memory_shares)
+        accounts["deviations"] = deviations + missed_shares[:, None]
     _record_rows(accounts, participation, round_sum, settings)
     memory = compute_memory(settings)
     # The clip varies from step to step, so its average is as long as that of momentum, if it fits.
@@ -206,18 +238,9 @@ def record_step(
     discount /= round_sum.weight * mean_share
     recent_discount = max(RECENT_DISCOUNT, discount)
     discount_values(accounts["clipped_weight"], discount)
-    for name in ("deficit", "surplus"):
-        discount_values(accounts[name], factor / memory)
-    for name in ("former_deficit", "initial_deficit"):
+    for name in ("deficit", "initial_deficit"):
         discount_values(accounts[name], model.former_speed * factor / memory)
     discount_values(accounts["recent_deficit"], recent_discount)
-    if repaid_factors or is_absent.any() or accounts["fast_deviations"].any():
-        surpluses = np.zeros(len(accounts))
-        surpluses[list(repaid_factors)] = [value - 1 for value in repaid_factors.values()]
-        accounts["surplus"] += factor / memory * surpluses
-        discounts = (factor * compute_fast_speeds(model, settings)).clip(max=1)
-        discount_values(accounts["fast_deviations"], discounts)
-        accounts["fast_deviations"] += (is_absent + surpluses)[:, None] * discounts
     for index, clip_factor in clip_factors.items():
         accounts["clipped_weight"][index] += discount * (1 - clip_factor)
         accounts["clipped_rate"][index] += rate * (1 - clip_factor)
@@ -234,15 +257,15 @@ def record_step(
         best_indexes=model.best_indexes,
         validation_excess=model.validation_excess,
         former_rate=model.former_rate,
+        memory=memory,
+        memory_shares=tuple((memory_shares * decays * (memory_shares > 1e-100) + share).tolist()),
     )
     if np.count_nonzero(is_contributing) < len(accounts):
         accounts["initial_deficit"] += (
             model.former_speed * factor / memory * ~workers["is_expected"]
         )
-        accounts["debt"] += share * is_absent
         accounts["missed_count"] += is_absent
         accounts["missed_rate"] += rate * is_absent
-        accounts["deficit"] += factor / memory * is_absent
         accounts["recent_deficit"] += recent_discount * is_absent
         _exclude_steps(accounts, ~workers["is_expected"], following)
     return replace(following, account_bytes=accounts.tobytes())
@@ -270,14 +293,25 @@ def _record_rows(
     deficits *= np.abs(deficits) > 1e-9
 
 
-def _repay_debts(accounts: Table, round_sum: RoundSum, share: float) -> dict[int, float]:
-    """A clip removes the repayment first. Return the product of both factors, unless it is 1."""
-    factors, debts = dict(round_sum.clip_factors), accounts["debt"]
-    for index, weight_factor in round_sum.weight_factors.items():
-        if debts[index]:
-            factors[index] = weight_factor * factors.get(index, 1.0)
-            debts[index] = max(0, debts[index] - share * max(0, factors[index] - 1))
-    return factors
+def _record_factors(
+    accounts: Table, round_sum: RoundSum, planned_indexes: Container[int]
+) -> tuple[dict[int, float], dict[int, float]]:
+    """Return the weight factors that count, and the clip's. A clip removes a surplus first.
+
+    A worker at its limit can never repay, so its debt becomes clipped weight. Otherwise every
+    forecast would fail, and the job would extend its schedule again and again.
+    """
+    factors, clip_factors = {}, dict(round_sum.clip_factors)
+    for index, factor in round_sum.weight_factors.items():
+        if factor < 1:
+            factors[index] = factor
+        elif index in planned_indexes or accounts["debt"][index] > 0:
+            clip_factors[index] = factor * clip_factors.get(index, 1.0)
+            surplus = max(0.0, clip_factors[index] - 1)
+            lost_surplus = max(0.0, factor - 1 - surplus / _MIN_RETAINED_SURPLUS)
+            accounts["clipped_rate"][index] += round_sum.rate * lost_surplus
+            factors[index] = 1 + surplus + lost_surplus
+    return factors, {index: value for index, value in clip_factors.items() if value < 1}
 
 
 def discount_values(values: NDArray[np.float64], discount: NDArray[np.float64] | float) -> None:

@@ -52,6 +52,16 @@ def has_steady_churn(ledger: Ledger, settings: ProtocolSettings) -> bool:
     return is_overlapping and incomplete_rounds >= count_last_part_rounds(settings)
 
 
+def has_lasting_churn(ledger: Ledger, workers: Table, settings: ProtocolSettings) -> bool:
+    """Return whether most steps have lacked a live member, so that the last ones probably will."""
+    is_frequent = 2 * ledger.incomplete_step_count > ledger.round - ledger.skipped_rounds
+    return (
+        is_frequent
+        and not ledger.is_strict
+        and count_unstable_rounds(ledger, workers, settings) > 0
+    )
+
+
 def needs_restores(workers: Table, settings: ProtocolSettings) -> bool:
     """Early stopping may select any version, and a small job can spare no worker in it."""
     return bool(settings.validation_rounds) and is_small_job(workers)

@@ -147,8 +147,8 @@ def create_ledger(settings: ProtocolSettings, membership: Membership) -> Ledger:
     """Return the ledger of the job's initial state and members."""
     membership = membership.copy_version(0)
     workers = np.zeros(membership.index_count, WORKER_TYPE)
-    for index in membership.members:
-        participation.add_member(workers, index, membership)
+    for member in membership.members.values():
+        participation.add_member(workers, member, membership)
     workers["is_expected"] = workers["is_member"] & ~workers["is_empty"]
     model = ModelProgress(np.zeros(len(workers), ACCOUNT_TYPE).tobytes())
     return Ledger(

@@ -9,11 +9,10 @@ import numpy as np
 from numpy.typing import NDArray
 
 from gradmesh.protocol.progress.accounts import (
-    CHURN_DEFICIT_FACTOR,
+    LOSS_DEVIATION_FACTOR,
     RECENT_DISCOUNT,
     ModelProgress,
     compute_decay,
-    compute_fast_speeds,
     compute_memory,
 )
 from gradmesh.protocol.progress.repayment import RepaymentPlanner
@@ -30,26 +29,22 @@ class Forecast(NamedTuple):
     """The effect of further steps that have all workers. The default is that of none.
 
     Attributes:
-        decay: The part of `deficit` that they leave. Each other decay is that of its account.
-        repaid_shares: The most that each worker can repay in them.
+        decay: The part of `deficit` that they leave, as `recent_decay` is of `recent_deficit`.
+        repaid_shares: What each worker repays in them.
+        deviations: Those after them, as fractions of a share.
     """
 
     share: float = 0.0
     scheduled_rate: float = 0.0
     extension_rate: float = 0.0
     decay: float = 1.0
-    surplus_decay: float = 1.0
-    fast_decays: NDArray[np.float64] | float = 1.0
-    former_decay: float = 1.0
     recent_decay: float = 1.0
     repaid_shares: NDArray[np.float64] | float = 0.0
+    deviations: NDArray[np.float64] | None = None
 
 
 class Shortfalls(NamedTuple):
-    """The part of each worker's weight that a model lacks, if it forgets never, slowly or fast.
-
-    `slow` also counts a weight that is too high.
-    """
+    """The part of each worker's weight that a model lacks, if it forgets never, slowly or fast."""
 
     lasting: NDArray[np.float64]
     slow: NDArray[np.float64]
@@ -62,26 +57,34 @@ class Shortfalls(NamedTuple):
 
 
 def compute_shortfalls(
-    model: ModelProgress, forecast: Forecast, *, is_strict: bool, is_complete: bool
+    model: ModelProgress,
+    forecast: Forecast,
+    *,
+    is_strict: bool,
+    is_complete: bool,
+    is_final: bool = True,
 ) -> Shortfalls:
-    """`is_complete` is the result of `has_all_members`."""
+    """`is_complete` is the result of `has_all_members`.
+
+    Too much weight counts in a final model, unless churn keeps that from being complete.
+    """
     accounts = model.accounts
     missed_rates = accounts["missed_rate"] - model.extension_rate - forecast.extension_rate
     rates = model.scheduled_rate - accounts["initial_rate"] + forecast.scheduled_rate
     missed_fractions = missed_rates / np.where(rates > 0, rates, 1.0)
-    factor = 1.0 if is_strict or is_complete else CHURN_DEFICIT_FACTOR
-    deviations = [
-        accounts["deficit"] * forecast.decay,
-        accounts["surplus"] * forecast.surplus_decay,
-        (accounts["fast_deviations"] * forecast.fast_decays).max(axis=1),
-        accounts["former_deficit"] * forecast.former_decay,
-    ]
+    if (deviations := forecast.deviations) is None:
+        deviations = model.compute_relative_deviations()
+    deficits = accounts["deficit"] * forecast.decay
+    if not (is_strict or is_complete):
+        deviations, deficits = LOSS_DEVIATION_FACTOR * deviations, LOSS_DEVIATION_FACTOR * deficits
+    elif is_final:
+        deviations = np.abs(deviations)
     return Shortfalls(
         np.maximum(
             compute_debt_fractions(model, forecast),
             missed_fractions - (not is_strict) * _EXCUSED_FRACTION,
         ),
-        factor * np.maximum.reduce(deviations),
+        np.maximum((deviations * model.compute_memory_weights()).max(axis=1), deficits),
         accounts["recent_deficit"] * forecast.recent_decay,
     )
 
@@ -106,17 +109,13 @@ def create_forecast(
     step_count = settings.rounds - model.position + added_rounds
     factor_sum = sum_last_factors(settings, step_count)
     scheduled_sum = sum_remaining_factors(settings, model.max_position)
-    time_constant_count = factor_sum / compute_memory(settings)
-    decay = compute_decay(time_constant_count)
-    fast_counts = (factor_sum * compute_fast_speeds(model, settings)).tolist()
+    repaid_shares, deviations = repayment.forecast_repayment(step_count)
     return Forecast(
         share=factor_sum * repayment.unit_share,
         scheduled_rate=scheduled_sum * model.peak_rate,
         extension_rate=(factor_sum - scheduled_sum) * model.peak_rate,
-        decay=decay,
-        surplus_decay=decay,
-        fast_decays=np.array([compute_decay(count) for count in fast_counts]),
-        former_decay=compute_decay(model.former_speed * time_constant_count),
+        decay=compute_decay(model.former_speed * factor_sum / compute_memory(settings)),
         recent_decay=compute_decay(step_count * RECENT_DISCOUNT),
-        repaid_shares=repayment.compute_repayable_shares(step_count),
+        repaid_shares=repaid_shares,
+        deviations=deviations,
     )

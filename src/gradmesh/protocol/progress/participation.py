@@ -5,7 +5,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from gradmesh.protocol.consensus.members import Amendment, Membership
+from gradmesh.protocol.consensus.members import Amendment, Member, Membership
 from gradmesh.protocol.consensus.roster import count_attackers
 from gradmesh.protocol.progress.schedule import count_last_part_rounds
 from gradmesh.protocol.progress.tables import Flags, Table
@@ -21,6 +21,7 @@ _MAX_BACKOFF = 6
 WORKER_TYPE = np.dtype(
     [
         ("objective_weight", "<f8"),
+        ("positive_rate", "<f8"),  # That of its shard's statistics, if `has_rate`.
         ("voted_round", "<i8"),
         ("total_count", "<i8"),
         ("missed_count", "<i8"),  # The steps that its shard has missed, also discarded ones.
@@ -31,6 +32,7 @@ WORKER_TYPE = np.dtype(
         ("loss", "<f4"),
         ("shard_index", "<i4"),  # The first worker that had its shard.
         ("is_member", "?"),
+        ("has_rate", "?"),
         ("has_rows", "?"),  # Signed, or shown by a total. Its own report cannot clear it.
         ("is_empty", "?"),
         ("is_expected", "?"),  # Whether a step without it adds to its debt.
@@ -51,11 +53,18 @@ def is_small_job(workers: Table) -> bool:
     return not count_attackers(int(np.count_nonzero(workers["is_member"])))
 
 
-def add_member(workers: Table, index: int, membership: Membership) -> None:
+def add_member(workers: Table, member: Member, membership: Membership) -> None:
+    _record_rate(workers, member)
+    index = member.index
     row, has_rows = workers[index], membership.has_rows.get(index)
     row["objective_weight"] = membership.objective_weights.get(index, 1.0)
     row["shard_index"], row["is_member"] = index, True
     row["has_rows"], row["is_empty"] = has_rows is True, has_rows is False
+
+
+def _record_rate(workers: Table, member: Member) -> None:
+    workers["has_rate"][member.index] = member.positive_rate is not None
+    workers["positive_rate"][member.index] = member.positive_rate or 0.0
 
 
 def amend_workers(workers: Table, amendment: Amendment, membership: Membership) -> None:
@@ -63,8 +72,10 @@ def amend_workers(workers: Table, amendment: Amendment, membership: Membership) 
     index = amendment.member.index
     if amendment.action in ("remove", "revoke"):
         workers["is_member"][index] = False
+    elif amendment.action == "update":
+        _record_rate(workers, amendment.member)
     elif amendment.action == "add":
-        add_member(workers, index, membership)
+        add_member(workers, amendment.member, membership)
         if (predecessor := amendment.predecessor_index) is not None:
             for name in ("missed_count", "missed_round", "shard_index", "is_expected"):
                 workers[name][index] = workers[name][predecessor]

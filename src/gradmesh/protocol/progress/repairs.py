@@ -15,7 +15,7 @@ from numpy.typing import NDArray
 
 from gradmesh.protocol.progress import churn
 from gradmesh.protocol.progress.accounts import (
-    CHURN_DEFICIT_FACTOR,
+    LOSS_DEVIATION_FACTOR,
     OUTAGE_FRACTION,
     TARGET_TOLERANCE,
     WEIGHT_TOLERANCE,
@@ -235,6 +235,10 @@ class RepairPlanner:
             tolerated_factor = fraction * sum_remaining_factors(settings, saved.position)
             if max(missed_rate / model.peak_rate, first_step_factor) > tolerated_factor:
                 return True
+            # A restore costs little, so long memories count in full for it.
+            _, deviations = self._repayment.forecast_repayment(settings.rounds - model.position)
+            if np.abs(deviations[is_claimant]).max() > WEIGHT_TOLERANCE:
+                return True
         # Only an extension also serves later absences. A small job prefers the exact repair.
         ratio = 1 / _MAX_RESTORE_RATIO if self._is_small_job else 2
         added_rounds = int(ratio * (model.step_count - saved.step_count))
@@ -247,7 +251,7 @@ class RepairPlanner:
         member_weight = sum_weights(workers, workers["is_member"])
         is_debtor = self.is_claimant & (shortfalls.lasting > WEIGHT_TOLERANCE)
         # The absences in the extension can take this much from other workers.
-        is_large = self.is_claimant & (shortfalls.lasting > CHURN_DEFICIT_FACTOR)
+        is_large = self.is_claimant & (shortfalls.lasting > LOSS_DEVIATION_FACTOR)
         is_major = is_large & (sum_weights(workers, is_large) > WEIGHT_TOLERANCE * member_weight)
         round_count = self._count_needed_rounds(is_major, self._max_rounds, 0)
         if self._has_outage_to_repair(sum_weights(workers, is_debtor), member_weight):
@@ -255,7 +259,11 @@ class RepairPlanner:
             outlier_weight = OUTAGE_FRACTION / 2 * member_weight
             count = self._count_needed_rounds(self.is_claimant, self._max_rounds, 0, outlier_weight)
             round_count = max(round_count, count)
-        if not round_count and self._max_minor_rounds and is_debtor.any():
+        # Under lasting churn it would remove few names, and can overfit the model for all workers.
+        is_useful = self._settings.max_repair_ratio is not None or not churn.has_lasting_churn(
+            self._ledger, workers, self._settings
+        )
+        if is_useful and not round_count and self._max_minor_rounds and is_debtor.any():
             is_debtor &= self._forecast_largest(self._max_minor_rounds, 0) <= WEIGHT_TOLERANCE
             round_count = self._count_needed_rounds(is_debtor, self._max_minor_rounds, 0)
         return self._limit_extension(round_count)

@@ -6,34 +6,39 @@ import numpy as np
 from numpy.typing import NDArray
 
 from gradmesh.protocol.progress.accounts import (
-    CHURN_DEFICIT_FACTOR,
+    LOSS_DEVIATION_FACTOR,
     TARGET_TOLERANCE,
     WEIGHT_TOLERANCE,
+    compute_decay,
     find_decay_position,
     sum_weights,
 )
-from gradmesh.protocol.progress.churn import count_unstable_rounds
+from gradmesh.protocol.progress.churn import has_lasting_churn
 from gradmesh.protocol.progress.ledger import Ledger
-from gradmesh.protocol.progress.schedule import compute_factor, sum_remaining_factors
+from gradmesh.protocol.progress.schedule import (
+    compute_factor,
+    sum_last_factors,
+    sum_remaining_factors,
+)
 from gradmesh.protocol.progress.tables import Flags, Table
 from gradmesh.protocol.wire.settings import ProtocolSettings
 
 # A surplus then disturbs a model no more than an absence does, and decays in the same time.
 _MAX_SURPLUS = 1.0
-# A surplus is a multiple of this, so that a repayment ends and few workers repay at a time.
+# A surplus is a multiple of this, so that a repayment ends.
 _SURPLUS_UNIT = 0.25
 # This part of a share is not repaid. In a long job, every entry would list hundreds of factors.
 _NEGLIGIBLE_DEBT = 5e-4
-# A surplus would repay the debt this many times in the remaining steps. So it falls with the rate
-# that remains, and the last steps have the objective's weights.
-_REPAYMENT_MARGIN = 2
+# A forecast compares repayments of these parts of a debt.
+_REPAID_FRACTIONS = np.array([[32], [31], [30], [28], [24], [20], [16], [8], [0]]) / 32
 
 
 class RepaymentPlanner:
     """A worker's *surplus* is its weight factor minus 1.
 
-    Surpluses end early enough for a model that forgets to return to the objective's optimum.
-    Under churn, a debt that would name its worker gets the further steps that the result tolerates.
+    A repayment follows its absence at once, so that both cancel at every memory but the shortest.
+    It stops where a further surplus would leave a larger deviation at the end of the job.
+    Without lasting churn, it also ends early enough for short memories to forget it.
 
     Attributes:
         unit_share: The share that a schedule's factor of 1 gives.
@@ -47,44 +52,92 @@ class RepaymentPlanner:
         self._weight = sum_weights(workers, self._is_present) or 1.0
         self.unit_share = ledger.model.peak_rate / self._weight
         ratio = _MAX_SURPLUS / WEIGHT_TOLERANCE
-        # With momentum, a model oscillates after a surplus, and settles half as fast.
-        recent_ratio = ratio * ratio
-        self._end_position = self._last_position = find_decay_position(
-            ratio, recent_ratio, settings
-        )
-        if not ledger.is_strict and count_unstable_rounds(ledger, workers, settings):
-            self._last_position = find_decay_position(CHURN_DEFICIT_FACTOR * ratio, ratio, settings)
+        self._memory_weights = ledger.model.compute_memory_weights()
+        if has_lasting_churn(ledger, workers, settings):
+            self._last_position = find_decay_position(1, ratio, settings)
+            self._memory_weights *= LOSS_DEVIATION_FACTOR
+        else:
+            # With momentum, a model oscillates after a surplus, and settles half as fast.
+            self._last_position = find_decay_position(ratio, ratio * ratio, settings)
 
     def plan_factors(self) -> dict[int, float]:
         """Return `RoundPlan.weight_factors`."""
         model, settings = self._model, self._settings
         if model.position >= self._last_position:
             return {}
-        if not (factor := compute_factor(settings, model.position)):
+        if not (step_share := compute_factor(settings, model.position) * self.unit_share):
             return {}
-        remaining = self._sum_factors(model.position, self._end_position)
-        # With early stopping, any version may become the result.
-        remaining = min(remaining, factor * settings.validation_rounds or remaining)
         shares = model.share - model.accounts["initial_share"]
-        tolerance = _NEGLIGIBLE_DEBT if model.position < self._end_position else TARGET_TOLERANCE
-        debts = (model.accounts["debt"] - tolerance * shares) / self.unit_share
-        debts = debts.clip(0) * self._workers["is_member"] / _SURPLUS_UNIT
-        counts = np.ceil(_REPAYMENT_MARGIN * debts / max(remaining, factor)).clip(1)
-        surpluses = (_SURPLUS_UNIT * np.minimum(counts, debts // factor)).clip(max=_MAX_SURPLUS)
-        indexes = np.flatnonzero(surpluses)
-        return dict(zip(indexes.tolist(), (1 + surpluses[indexes]).tolist(), strict=True))
+        debts = (model.accounts["debt"] - _NEGLIGIBLE_DEBT * shares) * self._workers["is_member"]
+        indexes = np.flatnonzero(debts >= _SURPLUS_UNIT * step_share)
+        if not len(indexes):
+            return {}
+        surpluses = _SURPLUS_UNIT * (debts[indexes] // (_SURPLUS_UNIT * step_share))
+        surpluses = surpluses.clip(max=_MAX_SURPLUS)
+        options = np.array([[step_share], [0.0]]) * surpluses
+        factor_sum = sum_remaining_factors(settings, model.position)
+        is_repaid = self._select_repayments(indexes, options, self.unit_share, factor_sum)[0] > 0
+        factors = (1 + surpluses[is_repaid]).tolist()
+        return dict(zip(indexes[is_repaid].tolist(), factors, strict=True))
 
-    def compute_repayable_shares(self, step_count: int) -> NDArray[np.float64]:
-        """Return the most that each worker can repay in the last `step_count` steps."""
+    def forecast_repayment(
+        self, step_count: int
+    ) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
+        """Return what each worker repays in the last `step_count` steps, and its deviations."""
         pass_count, remainder = divmod(step_count, self._settings.rounds)
-        factor_sum = pass_count * self._sum_factors(0, self._last_position)
-        factor_sum += self._sum_factors(self._settings.rounds - remainder, self._last_position)
-        share = _MAX_SURPLUS * factor_sum * self.unit_share
+        repayment_sum = pass_count * self._sum_factors(0, self._last_position)
+        repayment_sum += self._sum_factors(self._settings.rounds - remainder, self._last_position)
+        factor_sum = sum_last_factors(self._settings, step_count)
+        deviations, shares = self._forecast_deviations(factor_sum)
+        debts, repaid_shares = self._model.accounts["debt"], np.zeros(len(deviations))
+        if not (repayment_sum and len(indexes := np.flatnonzero(debts > 0))):
+            return repaid_shares, deviations / shares
         # The surpluses also enlarge the weight by which the sum is divided.
         shifts = _MAX_SURPLUS * self._workers["objective_weight"] / self._weight
-        is_debtor = self._is_present & (_REPAYMENT_MARGIN * self._model.accounts["debt"] > share)
-        shares: NDArray[np.float64] = share / (1 + shifts.clip(math.fsum(shifts[is_debtor])))
-        return shares
+        is_large = self._is_present & (2 * debts > _MAX_SURPLUS * repayment_sum * self.unit_share)
+        speeds = self.unit_share / (1 + shifts[indexes].clip(math.fsum(shifts[is_large])))
+        options = _REPAID_FRACTIONS * debts[indexes].clip(max=_MAX_SURPLUS * repayment_sum * speeds)
+        deviations /= shares
+        repaid_shares[indexes], deviations[indexes] = self._select_repayments(
+            indexes, options, speeds[:, None], factor_sum
+        )
+        return repaid_shares, deviations
+
+    def _forecast_deviations(
+        self, factor_sum: float
+    ) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
+        """Return `ModelProgress.get_deviations` after complete steps without a surplus."""
+        deviations, shares = self._model.get_deviations()
+        speeds = self._model.compute_memory_speeds()
+        decays = compute_decay(factor_sum * speeds)
+        shares = shares * decays + self.unit_share * (1 - decays) / speeds
+        return deviations * decays, np.where(shares > 0, shares, 1.0)
+
+    def _select_repayments(
+        self,
+        indexes: NDArray[np.intp],
+        options: NDArray[np.float64],
+        unit_shares: NDArray[np.float64] | float,
+        factor_sum: float,
+    ) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
+        """Return each worker's best repayment, and its deviations after `factor_sum` with that.
+
+        Args:
+            options: The shares to compare. Their rows descend, and each worker has a column.
+            unit_shares: `unit_share` during the repayment.
+        """
+        model, speeds = self._model, self._model.compute_memory_speeds()
+        deviations, shares = self._forecast_deviations(factor_sum)
+        surplus_shares = _MAX_SURPLUS * unit_shares
+        later_sums = (factor_sum - options[..., None] / surplus_shares).clip(0)
+        decays = compute_decay(later_sums * speeds) - compute_decay(factor_sum * speeds)
+        fractions = (deviations[indexes] - surplus_shares * decays / speeds) / shares
+        total_shares = model.share - model.accounts["initial_share"][indexes]
+        total_shares += factor_sum * self.unit_share
+        debts = (model.accounts["debt"][indexes] - options) / total_shares
+        errors = np.maximum(debts, (np.abs(fractions) * self._memory_weights).max(axis=2))
+        best = errors.clip(TARGET_TOLERANCE).argmin(axis=0), np.arange(len(indexes))
+        return options[best], fractions[best]
 
     def _sum_factors(self, start: int, end: int) -> float:
         """Return the sum of the schedule's factors between two positions."""

@@ -1,10 +1,13 @@
 """What "set" and "finish" do to a job's progress, and how a continuous job forgets absences."""
 
-import numpy as np
 from msgspec.structs import replace
 
 from gradmesh.protocol.consensus.members import Amendment, Membership
-from gradmesh.protocol.progress.accounts import ModelProgress, discount_values
+from gradmesh.protocol.progress.accounts import (
+    LOSS_DEVIATION_FACTOR,
+    ModelProgress,
+    discount_values,
+)
 from gradmesh.protocol.progress.ledger import Ledger
 from gradmesh.protocol.progress.participation import Participation
 from gradmesh.protocol.wire.entries import RoundSum
@@ -44,11 +47,7 @@ def is_job_over(ledger: Ledger, membership: Membership) -> bool:
 def scale_peak_rate(model: ModelProgress, ratio: float) -> ModelProgress:
     """Debts are then repaid at the new rate. At a lower one, the model recovers more slowly."""
     if ratio < 1:
-        accounts = model.copy_accounts()
-        former_rate = max(model.peak_rate, model.former_rate)
-        deficits = [accounts[name] for name in ("deficit", "surplus", "former_deficit")]
-        accounts["former_deficit"] = np.maximum.reduce(deficits)
-        model = replace(model, account_bytes=accounts.tobytes(), former_rate=former_rate)
+        model = replace(model, former_rate=max(model.peak_rate, model.former_rate))
     return replace(model, scheduled_factor=model.scheduled_factor / ratio)
 
 
@@ -64,18 +63,21 @@ def cancel_debts(
     round_sum: RoundSum,
     settings: ProtocolSettings,
 ) -> ModelProgress:
-    """In a continuous job, each step of a worker cancels one that it has missed.
+    """A continuous job repays nothing. A debt follows the largest deviation at any memory.
 
     Steps for a whole data window cancel all. The log has only a lower bound on a step's time.
-    Debts count steps. The model may have forgotten the worker meanwhile, so its moving average
-    lacks that worker for longer: journal/continuous-jobs.md.
+    The model may have forgotten the worker meanwhile, so its moving average lacks that worker too:
+    journal/continuous-jobs.md.
     """
     accounts = model.copy_accounts()
-    debts = previous.accounts["debt"] + parts.is_absent - parts.is_contributing
     accounts["present_seconds"] += round_sum.delay_seconds + round_sum.compute_seconds
     accounts["present_seconds"] *= ~parts.is_absent
-    debts *= accounts["present_seconds"] < settings.window_seconds
-    accounts["debt"] = np.maximum(debts, 0)
+    accounts["deviations"][accounts["present_seconds"] >= settings.window_seconds] = 0
+    if not previous.memory_shares:
+        # The rules of version 4 counted such a job's debts in another unit.
+        accounts["deviations"] = parts.is_absent[:, None] * (model.share - previous.share)
+    deviations = replace(model, account_bytes=accounts.tobytes()).compute_relative_deviations()
+    accounts["debt"] = LOSS_DEVIATION_FACTOR * model.share * deviations.max(axis=1)
     accounts["missed_rate"] = accounts["initial_share"] = 0
     discount = 1 / compute_average_span(settings.decay_rounds, model.step_count)
     discount_values(accounts["average_deficit"], discount)
@@ -87,5 +89,4 @@ def cancel_debts(
     for index, clip_factor in round_sum.clip_factors.items():
         fractions[index] += discount * (1 - clip_factor)
     accounts["clipped_rate"] = fractions * model.scheduled_rate
-    share = float(min(model.step_count, settings.decay_rounds))
-    return replace(model, account_bytes=accounts.tobytes(), share=share)
+    return replace(model, account_bytes=accounts.tobytes())

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from gradmesh.protocol.consensus.members import Amendment, Membership
 from gradmesh.protocol.progress import churn, participation, retention, steering, stopping
 from gradmesh.protocol.progress.accounts import ModelProgress, amend_accounts, record_step
+from gradmesh.protocol.progress.balance import balance_factors
 from gradmesh.protocol.progress.ledger import Ledger, RestoreUpdate, StepUpdate
 from gradmesh.protocol.progress.participation import WORKER_TYPE, Participation, is_small_job
 from gradmesh.protocol.progress.repairs import RepairPlanner
@@ -184,14 +185,21 @@ class _TransitionBuilder:
         may_overlap = ledger.model.step_count > 0 and not ledger.needs_validation
         ledger.has_overlap = settings.tracking.overlap and may_overlap
         ledger.max_total_age = (0 if is_synchronous else max_age) + ledger.has_overlap
-        has_debts = np.count_nonzero(ledger.model.accounts["debt"]) and not settings.is_continuous
-        if has_debts or ledger.weight_factors:
-            is_present = ledger.model.accounts["absent_count"] == 0
-            planner = RepaymentPlanner(ledger, workers, is_present, settings)
-            ledger.weight_factors = planner.plan_factors()
+        ledger.weight_factors = self._plan_weight_factors()
         ledger.worker_bytes = workers.tobytes()
         self._plan_checkpoints()
         return Transition(ledger, self._update, tuple(self._events))
+
+    def _plan_weight_factors(self) -> dict[int, float]:
+        ledger, settings, workers = self._ledger, self._settings, self._workers
+        if settings.is_continuous or not np.count_nonzero(ledger.model.accounts["debt"]):
+            return {}
+        is_present = ledger.model.accounts["absent_count"] == 0
+        factors = RepaymentPlanner(ledger, workers, is_present, settings).plan_factors()
+        if not churn.has_lasting_churn(ledger, workers, settings):
+            return factors
+        is_live = churn.find_live_members(ledger, workers, settings)
+        return balance_factors(factors, workers, is_live, is_present)
 
     def _create_planner(self, is_present: Flags) -> RepairPlanner:
         return RepairPlanner(self._ledger, self._workers, is_present, self._settings)
@@ -366,7 +374,9 @@ class _TransitionBuilder:
         ledger.contributors = round_sum.contributors
         ledger.round += 1
         ledger.model_number += 1
-        model = record_step(ledger.model, workers, parts, round_sum, ledger.round, settings)
+        model = record_step(
+            ledger.model, workers, parts, round_sum, ledger.round, settings, ledger.weight_factors
+        )
         if settings.is_continuous:
             model = steering.cancel_debts(ledger.model, model, parts, round_sum, settings)
         ledger.model = model

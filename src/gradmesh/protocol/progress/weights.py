@@ -61,16 +61,19 @@ def summarize_weights(ledger: Ledger, membership: Membership) -> WeightSummary:
     was_absent = (accounts["absent_count"] > 0) | (accounts["recent_deficit"] > WEIGHT_TOLERANCE)
     is_complete = has_all_members(workers, was_absent)
     # A repayment ends in time, unless the job ends early.
-    decay = float(ledger.has_result)
-    forecast = Forecast(surplus_decay=decay, fast_decays=decay)
     shortfalls = compute_shortfalls(
-        model, forecast, is_strict=ledger.is_strict, is_complete=is_complete
+        model,
+        Forecast(),
+        is_strict=ledger.is_strict,
+        is_complete=is_complete,
+        is_final=ledger.has_result,
     )
     # An absent worker is named anyway, and the faster average estimates its weight better.
     shortfalls = shortfalls._replace(slow=shortfalls.slow * (accounts["absent_count"] == 0))
     unclipped = np.minimum(1 - shortfalls.largest, _compute_other_limits(model, is_added))
     if not ledger.has_result:
-        unclipped = np.minimum(unclipped, 1 - _AVERAGE_DEFICIT_FACTOR * accounts["average_deficit"])
+        averaged = (1 - accounts["average_deficit"]) ** _AVERAGE_DEFICIT_FACTOR
+        unclipped = np.minimum(unclipped, averaged)
     unclipped = unclipped.clip(0, 1)
     retained = (1 - accounts["clipped_weight"]).clip(0, 1)
     # A model that has not converged still lacks what an ended clip has removed.

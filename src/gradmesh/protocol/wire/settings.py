@@ -16,9 +16,9 @@ Quantity = Annotated[float, Meta(ge=0, le=1e15)]
 PositiveInt = Annotated[int, Meta(ge=1, le=1_000_000_000)]
 Seconds = Annotated[float, Meta(ge=0, le=10_000_000)]
 MAX_ALLOWANCE = 1e6
-# That of a worker that repays a debt. journal/absence-rules.md compares values.
-MAX_WEIGHT_FACTOR = 4.0
-WeightFactor = Annotated[float, Meta(ge=1, le=MAX_WEIGHT_FACTOR)]
+# The limits of `Total.weight_factor`. The rules of version 4 reached the upper one.
+MIN_WEIGHT_FACTOR, MAX_WEIGHT_FACTOR = 0.5, 4.0
+WeightFactor = Annotated[float, Meta(ge=MIN_WEIGHT_FACTOR, le=MAX_WEIGHT_FACTOR)]
 # Without a shift, the totals of the largest possible job then have a sum that fits in 64 bits.
 MAX_GRADIENT_VALUE = 2.0**15 - 1
 # A checksum has 64 bits, so with a larger shift it would not cover a total's largest values.

@@ -1,0 +1,110 @@
+"""Each worker's weight in models of any memory, computed from the steps of the log alone."""
+
+import numpy as np
+import pytest
+
+from gradmesh.protocol.wire.masks import unpack_mask
+from tests.progress.logs import JobLog
+from tests.progress.test_ledger import count_restores
+from tests.steering.test_ledger import create_continuous_log
+
+MEMORIES = np.geomspace(2, 5000, 40)
+
+
+def compute_factors(log):
+    """Return a row for each step of the model, with each worker's weight factor."""
+    count, rows = log.membership.index_count, []
+    for step in log.list_steps():
+        rows.append(unpack_mask(step.contributors, count).astype(float))
+        rows[-1][list(step.weight_factors)] = list(step.weight_factors.values())
+    return np.array(rows)
+
+
+def compute_max_deviation(log, index):
+    """Return the worker's largest relative error in a model that SGD has trained."""
+    weights = np.zeros((2, len(MEMORIES)))
+    for step, factors in zip(log.list_steps(), compute_factors(log), strict=True):
+        weights += (
+            (np.array([[factors[index]], [1]]) / step.weight - weights) * step.rate / MEMORIES
+        )
+    return np.abs(weights[0] / weights[1] - 1).max()
+
+
+@pytest.mark.parametrize(
+    ("start", "length"), [(10, 40), (10, 80), (200, 80), (450, 18), (450, 40), (570, 18), (650, 3)]
+)
+def test_a_returned_worker_has_its_weight_at_every_memory(start, length):
+    log = JobLog(20, 800)
+    log.append_rounds(start)
+    log.append_rounds(length, [5])
+    assert not log.finish_job().missing_workers
+    assert compute_max_deviation(log, 5) < 0.022 and log.ledger.extension_rounds <= length
+
+
+@pytest.mark.parametrize("absent_count", [100, 400])
+def test_an_unnamed_worker_of_a_continuous_job_has_most_of_its_weight_at_every_memory(absent_count):
+    log = create_continuous_log()
+    log.append_rounds(200, rate=1.0)
+    log.append_rounds(absent_count, [1], rate=1.0)
+    log.append_rounds(absent_count, rate=1.0)
+    assert log.summarize_weights().applied_weights[1] > 0.5
+    while log.summarize_weights().missing_workers:
+        log.append_rounds(20, rate=1.0)
+    assert compute_max_deviation(log, 1) < 0.09
+
+
+@pytest.mark.parametrize("clip_factor", [0.1, 0.5, 0.55])
+def test_900_workers_repeat_no_round_for_debtors_whose_repayment_is_clipped(clip_factor):
+    """45 workers are down, and then a site of 150. Ten of them are among the 45 attackers."""
+    log, attackers = JobLog(900, 100, rate_factors=()), set(range(0, 900, 20))
+    while (plan := log.plan).needs_gradients:
+        absent = [*range(3, 765, 17)] * (9 <= plan.round < 14)
+        absent += [*range(750, 900)] * (24 <= plan.round < 31)
+        log.append_round(absent, clip_factors=dict.fromkeys(attackers - {*absent}, clip_factor))
+    summary = log.summarize_weights()
+    assert log.ledger.extension_rounds <= 12 and not summary.missing_workers
+    assert summary.clipped_workers.keys() == attackers
+
+
+def test_a_debt_that_the_clip_prevents_from_being_repaid_is_reported():
+    log = JobLog(30, 400)
+    log.append_rounds(20)
+    log.append_rounds(15, [7])
+    while (plan := log.plan).needs_gradients:
+        log.append_round(clip_factors={i: 1 / factor for i, factor in plan.weight_factors.items()})
+    summary = log.summarize_weights()
+    assert log.ledger.extension_rounds <= 15 and list(summary.clipped_workers) == [7]
+    assert 0 <= log.compute_shares()[7] - summary.applied_weights[7] < 0.02
+
+
+def run_under_churn(log, absences):
+    """One of the last ten of 30 workers is always absent, beside those in `absences`."""
+    while (plan := log.plan).needs_gradients:
+        absent = [index for index, rounds in absences.items() if plan.round in rounds]
+        log.append_round([*absent, 20 + plan.round // 5 % 10])
+    return log.summarize_weights().missing_workers
+
+
+@pytest.mark.parametrize(("start", "length"), [(700, 40), (780, 35), (830, 20)])
+def test_under_steady_churn_a_late_absence_is_repaid_without_further_rounds(start, length):
+    log = JobLog(30)
+    assert 7 not in run_under_churn(log, {7: range(start, start + length)})
+    assert log.compute_shares()[7] >= 0.98 and compute_max_deviation(log, 7) < 0.09
+    assert log.ledger.extension_rounds <= 10 and count_restores(log) <= 2
+
+
+@pytest.mark.parametrize("end", [900, 1100])
+def test_under_steady_churn_each_step_has_the_jobs_label_rate_without_a_hotspot(end):
+    rates = np.r_[[0.25] * 4, [0.02] * 26]
+    log = JobLog(30, label_rates=rates.tolist())
+    run_under_churn(log, {0: range(850, end)})
+    factors = compute_factors(log)[800:]
+    errors = np.abs(factors @ rates / factors.sum(axis=1) / rates.mean() - 1)
+    # Without the hotspot it is 16% lower. A plan follows a change of the workers by one step.
+    assert np.sort(errors)[-3] < 0.06 and factors.max() <= 2
+
+
+def test_workers_with_similar_label_rates_get_no_weight_factor_for_others():
+    log = JobLog(30, label_rates=np.linspace(0.018, 0.022, 30).tolist())
+    run_under_churn(log, {})
+    assert (compute_factors(log)[:, :20] == 1).all()
