@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Callable
+from itertools import filterfalse
 
 from gradmesh.protocol.consensus.certificates import Verifier
 from gradmesh.protocol.consensus.log import ReplicatedLog
@@ -35,7 +36,11 @@ from gradmesh.protocol.wire.vectors import Vector
 
 
 class TermRoles:
-    """Every worker aggregates, unless it leads. A leader that has resigned has no path."""
+    """Every worker aggregates, unless it leads. A leader that has resigned has no path.
+
+    Attributes:
+        narrow_mask: The members of the sites that only the tree's large vectors enter and leave.
+    """
 
     def __init__(
         self,
@@ -81,6 +86,7 @@ class TermRoles:
         if self.copy_receivers and (term := context.head.term):
             self._previous_roots = verifier.rosters.get_roster(term).list_cosigners(term)
         self._copied: Vector | None = None
+        self.narrow_mask = 0
         self._previous_vector: Vector | None = None
         self._relay = ProposalRelay(cosigners, self.router, links)
         self.leader: Leader | None = None
@@ -130,7 +136,18 @@ class TermRoles:
         """Return whether the peer is a root of the entry that it lacks, perhaps a handover."""
         head = self.inbox.context.head
         is_earlier = head.term < self.term and head.is_newer_than(link.head)
-        return link.peer in (self._previous_roots if is_earlier else self.copy_receivers)
+        roots = self._previous_roots if is_earlier else self.copy_receivers
+        return link.peer in roots and not self._is_narrow(link)
+
+    def update_narrow_sites(self, late_mask: int) -> None:
+        """If most of a site is late although its gradients are not slow, its link is the cause."""
+        context, self.narrow_mask = self.inbox.context, 0
+        if self.copy_receivers and (mask := late_mask & ~context.slow_mask):
+            for site_mask in map(create_mask, context.roster.site_orders.values()):
+                if 2 * (mask & site_mask).bit_count() > site_mask.bit_count():
+                    self.narrow_mask |= site_mask
+        if self.leader:
+            self.leader.set_narrow_mask(self.narrow_mask)
 
     def start_round(self, context: RoundContext, now: float) -> None:
         if self.copy_receivers:
@@ -194,7 +211,7 @@ class TermRoles:
             self._copy_input()
         if self._previous_vector:
             # This copy pays for TCP's slow start, which the next term would otherwise wait for.
-            for link in self.router.take_cold_links():
+            for link in filterfalse(self._is_narrow, self.router.take_cold_links()):
                 self._vectors.offer_copy(link, self._previous_vector)
                 self._links.mark_due([link])
         if self.cosigner:
@@ -209,7 +226,8 @@ class TermRoles:
             self.cosigner.offer_endorsement(link)
         self._relay.offer_messages(link)
         self._readiness.offer_messages(link)
-        if self._copied and link.peer in self.copy_receivers and link is self._find_link(link.peer):
+        is_receiver = link.peer in self.copy_receivers and not self._is_narrow(link)
+        if self._copied and is_receiver and link is self._find_link(link.peer):
             self._vectors.offer_input(link, self._copied)
 
     def _copy_input(self) -> None:
@@ -220,6 +238,10 @@ class TermRoles:
             self._links.mark_due(filter(None, map(self._find_link, self.copy_receivers)))
             if vector and self.cosigner:
                 self._vectors.add_vector(vector)
+
+    def _is_narrow(self, link: Link) -> bool:
+        mask = 1 << self._index | 1 << link.peer
+        return bool(mask & self.narrow_mask) and self.router.is_costly(link)
 
     def _find_link(self, peer: int) -> Link | None:
         links = (

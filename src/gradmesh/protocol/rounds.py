@@ -277,6 +277,7 @@ class RoundKeeper:
             self._append_own_entry if is_leader else None,
             now,
         )
+        self.roles.update_narrow_sites(parts.waits.slow_mask)
         self.needs_routes, self._term_started_at = True, now
         self._handover = None
 
@@ -325,7 +326,8 @@ class RoundKeeper:
             roles.inbox.record_duplicates(decode_mask(header.duplicates))
             if not header.commits_parent:
                 slow_mask = decode_mask(header.round_sum.slow) if header.round_sum else 0
-                next_term = parts.election.find_next_term(present_mask & ~slow_mask)
+                root_mask = present_mask & ~slow_mask & ~roles.narrow_mask
+                next_term = parts.election.find_next_term(root_mask)
                 roles.router.prepare_term(next_term, present_mask, slow_mask)
             required_mask, voted_rounds = parts.state.plan.required_mask, []
             if parts.election.request_mask and roles.inbox.context.has_large_vectors:

@@ -44,6 +44,7 @@ class Ticker:
         )
         # `reachable_mask` grows by a hop in each tick, so a long round must not start a search.
         is_slow = parts.waits.state.wait_reason in (None, "gradients", "stragglers")
+        roles.update_narrow_sites(parts.waits.slow_mask)
         if is_silent:
             # A push through a second parent would cost all workers the round.
             if not (is_slow and roles.inbox.voted_mask):

@@ -77,7 +77,8 @@ class Leader:
         self._watchdog = watchdog
         self._cosigners = context.roster.list_cosigners(context.term)
         self._round_deadline = RoundDeadline(inbox, links)
-        self._late_masks = deque([0], maxlen=_LATE_ROUND_COUNT)
+        self._late_masks = deque[int](maxlen=_LATE_ROUND_COUNT)
+        self._narrow_mask = self._spare_mask = 0
         self._missed_mask = self._returned_count = 0
         self.start_round()
 
@@ -91,6 +92,12 @@ class Leader:
         self.deadline = self.closed_at = math.inf
         self.wait_reason: WaitReason = "gradients"
         self.required_mask = 0
+
+    def set_narrow_mask(self, mask: int) -> None:
+        """The narrow sites of the previous term count as late until they are on time."""
+        self._narrow_mask = mask
+        if not self._late_masks:
+            self._late_masks.append(mask)
 
     def can_certify(self, connected_mask: int) -> bool:
         """Return whether a quorum and enough co-signers are connected."""
@@ -118,6 +125,7 @@ class Leader:
 
     def poll(self, subtree: Subtree, progressed_at: float, now: float) -> None:
         """`progressed_at` is when the log last got a new head."""
+        self._spare_mask = self._find_spare_cosigners(subtree, now)
         if self._cosigners and not self._closed and self._inputs.add_received_pushes():
             self._links.mark_due(self._find_cosigner_links().values())
         state = self._inbox.revision + self._links.failure_count, subtree
@@ -134,7 +142,8 @@ class Leader:
         """The leader's signature comes last, so a proposal that it drops is never certified."""
         context, result = self._inbox.context, self._closed and self._closed.result
         key = context.term, context.head
-        for peer in (peer for peer in self._cosigners if self._find_cosigner_link(peer) is link):
+        peers = (peer for peer in self._cosigners if not self._spare_mask >> peer & 1)
+        for peer in (peer for peer in peers if self._find_cosigner_link(peer) is link):
             for message in self._inputs.iterate_messages(peer):
                 slot = "input", peer, message.ordinal
                 if context.has_large_vectors and link.peer == peer:
@@ -151,6 +160,13 @@ class Leader:
             if endorsement.digest == signed.id.digest:
                 self._verifier.verify_signatures(signed, {peer: endorsement.signature})
                 self._add_signature(closed, peer, endorsement.signature)
+
+    def _find_spare_cosigners(self, subtree: Subtree, now: float) -> int:
+        """One in a narrow site would fetch every input, so it is asked only if the others fail."""
+        context, mask = self._inbox.context, self._narrow_mask
+        if not mask or now >= self.closed_at + context.settings.network.liveness_timeout_seconds:
+            return 0
+        return mask * context.roster.can_sign(context.term, subtree.connected_mask & ~mask)
 
     def _find_cosigner_links(self) -> dict[int, Link]:
         return {peer: link for peer in self._cosigners if (link := self._find_cosigner_link(peer))}
@@ -252,12 +268,15 @@ class Leader:
             return None
         mask = create_mask(index for index, vote in votes.items() if not vote.incarnation)
         mask &= context.present_mask
-        terms = context.roster.list_successor_terms(context.term, first.present_mask)
-        roster = context.roster
+        roster, fast_mask = context.roster, mask & ~context.slow_mask
+        terms = sorted(
+            roster.list_successor_terms(context.term, first.present_mask),
+            key=lambda term: self._narrow_mask >> roster.get_leader(term) & 1,
+        )
         return next(
             (
                 term
-                for root_mask in (mask & ~context.slow_mask, mask)
+                for root_mask in (fast_mask & ~self._narrow_mask, fast_mask, mask)
                 for term in terms
                 if roster.can_sign(term, root_mask)
                 and links.is_responsive(roster.get_leader(term), self.closed_at)

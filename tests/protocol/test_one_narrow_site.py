@@ -1,0 +1,88 @@
+"""One site's link is so narrow that a large vector takes longer than the others' whole round."""
+
+import pytest
+
+from gradmesh.protocol.reduce.cosigner import Cosigner
+from gradmesh.simulation.faults import Partition
+from gradmesh.simulation.scenario import Timing
+from gradmesh.simulation.weight_test import create_topology, create_weight_test
+from tests.protocol.cluster import (
+    apply_fault,
+    find_leader,
+    find_newest_node,
+    list_events,
+    run_until,
+)
+from tests.protocol.slow_links import VECTOR_BYTES, SlowLinkSimulator
+from tests.protocol.test_vector_copies import create_large_settings
+
+NARROW_INDEXES = range(15, 20)
+VECTOR_SECONDS = 0.2
+
+
+def run_rounds(simulator, count):
+    last_round = find_newest_node(simulator).state.plan.round + count
+    run_until(simulator, lambda: find_newest_node(simulator).state.plan.round >= last_round)
+
+
+def start_narrow_job():
+    settings = create_large_settings(1000, reroute_rounds=6)
+    timing = Timing(round_seconds=0.05, jitter=0.1)
+    scenario = create_weight_test(settings, create_topology([5] * 4), timing=timing)
+    simulator = SlowLinkSimulator(scenario, NARROW_INDEXES, vector_seconds=VECTOR_SECONDS)
+    simulator.queue.run_for(1)
+    run_rounds(simulator, 16)
+    return simulator
+
+
+def count_vectors(simulator):
+    """Return those that have entered the narrow site, and those that have left it."""
+    *others, site = simulator.membership.sites
+    return [
+        sum(simulator.links.get_site_link(*(other, site)[::step]).byte_count for other in others)
+        / VECTOR_BYTES
+        for step in (1, -1)
+    ]
+
+
+def test_a_round_moves_one_vector_each_way_also_across_terms():
+    simulator = start_narrow_job()
+    counts, round_count = count_vectors(simulator), 24
+
+    for _ in range(round_count):
+        run_rounds(simulator, 1)
+        assert find_leader(simulator) not in NARROW_INDEXES
+
+    for count, previous_count in zip(count_vectors(simulator), counts, strict=True):
+        assert (count - previous_count) / round_count == pytest.approx(1, abs=0.3)
+    assert not simulator.list_omissions()
+
+
+def test_the_cosigner_of_the_site_signs_if_one_in_each_term_withholds_its_signature(monkeypatch):
+    def offer_endorsement(cosigner, link):
+        election = simulator.workers[cosigner._index].node.election
+        indexes = set(election.roster.list_cosigners(election.term)).difference(NARROW_INDEXES)
+        if cosigner._index != min(indexes):
+            offer_honestly(cosigner, link)
+
+    simulator, offer_honestly = start_narrow_job(), Cosigner.offer_endorsement
+    monkeypatch.setattr(Cosigner, "offer_endorsement", offer_endorsement)
+    elections = set(list_events(simulator, "election"))
+
+    run_rounds(simulator, 3)
+
+    assert len(set(list_events(simulator, "election")) - elections) <= 1
+
+
+@pytest.mark.xfail(strict=True, reason="the others' rounds are faster than its link")
+def test_a_site_rejoins_although_an_entry_takes_longer_than_a_round_of_the_others():
+    settings = create_large_settings(1000, start_timeout_seconds=10)
+    timing = Timing(round_seconds=0.5, jitter=0.1)
+    scenario = create_weight_test(settings, create_topology([5] * 4), timing=timing)
+    simulator = SlowLinkSimulator(scenario, NARROW_INDEXES)
+    simulator.queue.run_for(3)
+    simulator.limit_links(vector_seconds=2)
+    apply_fault(simulator, Partition(workers=tuple(NARROW_INDEXES)), 4)
+    omissions = simulator.omitted_workers
+
+    run_until(simulator, lambda: not omissions[max(omissions)], timeout_seconds=30)
