@@ -19,9 +19,9 @@ def test_a_failed_write_at_the_start_exits_with_1(workspace, number, expected):
     provision_weight_job(workspace, 1, rounds=20)
     program = (
         "from gradmesh.cli.main import app\n"
-        "import gradmesh.provisioning.kit as kit\n"
+        "import gradmesh.storage.files as files\n"
         f"def fail(path, *_): raise OSError({number}, 'planted error', path)\n"
-        "kit.write_atomically = fail\n"
+        "files.open_replacement = fail\n"
         "app()"
     )
     arguments = ["worker", "kits/worker-0", "--data", "shards/0.csv", "--state-directory", "state"]
