@@ -128,3 +128,60 @@ def test_longer_gradients_lengthen_the_allowance_only_while_the_loss_is_low(loss
     last = log_calibration(log_calibration(first, 2, loss), 4, loss)
     before, after = (find_max_rate(job, item, score, rates) - score for item in (first, last))
     assert after / before == pytest.approx(expected_growth, rel=0.05)
+
+
+def create_trained_context(job, calibration, median_loss):
+    context = create_context(*job, calibration=calibration)
+    state = replace(context.clip_state, medians=WorkerMedians((), 0.0, 0.0, median_loss))
+    plan = dataclasses.replace(context.plan, position=60)
+    return dataclasses.replace(context, plan=plan, clip_state=state)
+
+
+def log_calibrations(job, rates, losses, factors):
+    """Return the last one. Each has a median loss, and a factor on all label rates."""
+    calibration = calibrate_job(job, rates.mean(), rates)
+    for loss, factor in zip(losses, factors, strict=True):
+        context = create_trained_context(job, calibration, loss)
+        merged = calibrate_job(job, factor * rates.mean(), factor * rates)
+        calibration = limit_label_unit(merged, context.clip_state.medians, context)
+    return calibration
+
+
+def find_max_deviation(job, calibration, median_loss):
+    """Return the length across the zero-label gradient that the clip accepts from worker 0."""
+    vectors = np.random.default_rng(0).normal(0, 1e-5, (WORKER_COUNT, SIZE))
+    vectors[0] += ROW * np.resize([100, -100], SIZE)
+    inputs = [ClipInput(encode_vector(v, 32), {i: 1.0}, 1.0) for i, v in enumerate(vectors)]
+    context = create_trained_context(job, calibration, median_loss)
+    return 100 * compute_clip(inputs, context).factors[0]
+
+
+@pytest.mark.parametrize(
+    ("losses", "factors", "expected_fraction"),
+    [
+        ([0.01, 0.0105], [1, 1], 1),
+        ([0.01, 0.02], [1, 1], 0.5),
+        ([0.01, *[0.02] * 8], [1] * 9, 0.5),
+        ([0.01, *[0.012] * 160], [1] * 161, 1),
+        ([0.01, 0.028, 0.028], [1, 4, 4], 4),
+    ],
+    ids=["noise", "attack", "lasting_attack", "other_rows", "higher_rates"],
+)
+def test_a_higher_loss_narrows_a_hotspots_allowance(losses, factors, expected_fraction):
+    job, rates = create_job(0.01)
+    before = find_max_deviation(job, log_calibrations(job, rates, [0.01], [1]), 0.01)
+    after = find_max_deviation(job, log_calibrations(job, rates, losses, factors), losses[-1])
+    assert after / before == pytest.approx(expected_fraction, rel=0.07)
+
+
+def test_a_hotspot_that_has_most_positives_keeps_most_of_its_allowance_at_any_loss():
+    job, rates = create_job(0.4)
+    calibration = log_calibrations(job, rates, [0.03], [1])
+    usual, narrowed = (find_max_deviation(job, calibration, loss) for loss in (0.03, 1))
+    assert usual > 0.7 * (rates[0] - rates.mean()) and narrowed > 0.6 * usual
+
+
+def test_a_hotspot_passes_while_all_rates_go_on_rising():
+    job, rates = create_job(0.05)
+    calibration = log_calibrations(job, rates, [0.01, 0.016], [1, 1.8])
+    assert find_max_rate(job, calibration, 1.8 * rates.mean(), 1.8 * rates) > 1.8**2 * rates[0]

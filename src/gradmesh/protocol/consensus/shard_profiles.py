@@ -4,6 +4,7 @@ Statistics widen a worker's limits. Each part has a ceiling on its sum over any 
 no statistics let attackers outweigh the others. journal/ceilings-of-the-clip.md
 """
 
+import heapq
 import math
 import statistics
 from collections.abc import Collection
@@ -22,7 +23,9 @@ _MAX_GRADIENT_SCALE = 0.4
 # This is for the label deviation across the zero-label gradient, in multiples of the job's rate.
 # A larger hotspot needs no more, because the model fits its frauds. A `gradient_scale` can multiply
 # a deviation only up to the second value.
-_MAX_ORTHOGONAL_DEVIATION, _MAX_SCALED_DEVIATION = 0.6, 0.45
+_MAX_ORTHOGONAL_DEVIATION, _MAX_SCALED_DEVIATION = 0.9, 0.45
+# While the loss has risen, that sum is lower by the first value, but at least the second.
+_NARROWING, _MIN_NARROWED_DEVIATION = 0.3, 0.15
 # A shard is likely to be clipped if its statistics exceed a ceiling by this factor.
 _CAPPED_FACTOR = 2
 # An ordinary shard has about this `gradient_scale`. With rare positives all have more, but the
@@ -43,6 +46,7 @@ class ShardProfile(NamedTuple):
         radius_scale: The `gradient_scale` with the ceiling for the median length.
         capped_fraction: The part of its label allowance across the zero-label gradient that
             remains in a trained model.
+        narrowed_fraction: The part that remains while the typical worker's loss has risen.
     """
 
     label_deviation: float
@@ -50,6 +54,7 @@ class ShardProfile(NamedTuple):
     gradient_scale: float
     radius_scale: float
     capped_fraction: float
+    narrowed_fraction: float
 
 
 class JobProfile(NamedTuple):
@@ -104,6 +109,9 @@ def compute_job_profile(membership: Membership, provisioned_rate: float) -> JobP
     capped = {i: max(abs(deviations[i]), min(length, max_scaled)) for i, length in lengths.items()}
     max_length = _find_cap(capped.values(), count, _MAX_ORTHOGONAL_DEVIATION * max(other_labels, 0))
     capped = {index: min(length, max_length) for index, length in capped.items()}
+    narrowed_sum = math.fsum(heapq.nlargest(count, capped.values())) - _NARROWING * other_labels
+    narrowed_sum = max(narrowed_sum, _MIN_NARROWED_DEVIATION * other_labels, 0)
+    narrowed = _find_cap(capped.values(), count, narrowed_sum)
     shards = {
         index: ShardProfile(
             deviations[index],
@@ -111,6 +119,7 @@ def compute_job_profile(membership: Membership, provisioned_rate: float) -> JobP
             min(scales[index], max_scale),
             min(scales[index], max_radius_scale),
             capped[index] / lengths[index] if lengths[index] else 1.0,
+            min(capped[index], narrowed) / lengths[index] if lengths[index] else 1.0,
         )
         for index, member in members.items()
     }

@@ -33,7 +33,8 @@ from gradmesh.protocol.reduce.clipping import (
 )
 from gradmesh.protocol.reduce.context import RoundContext
 from gradmesh.protocol.reduce.expectations import (
-    compute_positive_rate,
+    compute_loss_tolerance,
+    compute_loss_unit,
     estimate_predicted_rate,
     get_job_profile,
 )
@@ -45,7 +46,7 @@ from gradmesh.protocol.wire.medians import MAX_MEDIAN, WorkerMedians
 from gradmesh.protocol.wire.pushes import Push
 from gradmesh.protocol.wire.settings import MAX_GRADIENT_VALUE, TrackingConfig
 from gradmesh.protocol.wire.signatures import compute_digest
-from gradmesh.protocol.wire.vectors import MAX_RATE_FACTOR, Calibration, Vector
+from gradmesh.protocol.wire.vectors import MAX_RATE_FACTOR, MAX_RATE_TREND, Calibration, Vector
 
 _FOLD_BITS, _MODEL_BITS = 16, 8
 # A new model changes fastest, so the interval doubles from the first value to the second.
@@ -56,9 +57,10 @@ _MAX_EARLY_MODEL_SIZE = 1 << 20
 _PRIOR_POSITIVE_COUNT = 4
 # A shard without positives counts as having this fraction of the job's rate.
 _MIN_RATE_FRACTION = 0.05
-# A median loss counts as having risen by this multiple of the label rate, which is about 0.05 of a
-# constant score's loss. The gradient of one label then stays within this factor of its last length.
-_LOSS_TOLERANCE, _UNIT_MARGIN = 0.3, 1.25
+# While the median loss has risen, the gradient of one label stays within this factor of its length.
+_UNIT_MARGIN = 1.25
+# Other rows can have a higher loss, so the reference rises by one tolerance in this many rounds.
+_REFERENCE_ROUND_COUNT = 1024
 
 
 def needs_calibration(context: RoundContext) -> bool:
@@ -188,18 +190,39 @@ def limit_label_unit(
     An attack can make a network more sensitive to its parameters. That lengthens all gradients, and
     would lengthen the attacker's label allowance. journal/ceilings-of-the-clip.md
     """
-    previous, settings = context.clip_state.calibration, context.settings
-    if context.plan.position < EARLY_ROUND_COUNT or not (previous and settings.positive_rate):
+    previous, position = context.clip_state.calibration, context.plan.position
+    if not (previous and context.settings.positive_rate):
         return calibration
     state = msgspec.structs.replace(context.clip_state, calibration=calibration)
     context = replace(context, clip_state=state)
+    reference = _update_reference(previous.reference_loss, medians, context)
+    calibration = msgspec.structs.replace(calibration, reference_loss=reference)
+    if position < EARLY_ROUND_COUNT:
+        return calibration
     min_loss, max_unit = previous.min_loss, previous.max_unit
-    tolerance = _LOSS_TOLERANCE * settings.loss_scale * compute_positive_rate(context)
+    tolerance = compute_loss_tolerance(context)
     if medians and medians.loss < (min_loss + tolerance if min_loss else MAX_MEDIAN):
         length = math.sqrt(sum_squares(_decode_gradient(calibration, get_fold_layout(context))))
         min_loss = min(min_loss or math.inf, medians.loss)
         max_unit = _UNIT_MARGIN * length / estimate_predicted_rate(context)
-    return msgspec.structs.replace(calibration, min_loss=min_loss, max_unit=max_unit)
+    trend = min(max(calibration.rate_factor / previous.rate_factor, 1.0), MAX_RATE_TREND)
+    return msgspec.structs.replace(
+        calibration, min_loss=min_loss, max_unit=max_unit, rate_trend=trend
+    )
+
+
+def _update_reference(
+    reference: float, medians: WorkerMedians | None, context: RoundContext
+) -> float:
+    """Return the next `Calibration.reference_loss`. It follows only half of a small fall."""
+    if not (medians and medians.loss < MAX_MEDIAN):
+        return reference
+    unit = compute_loss_unit(context)
+    loss, tolerance = medians.loss / unit, compute_loss_tolerance(context) / unit
+    max_rise = tolerance * _MAX_INTERVAL_ROUNDS / _REFERENCE_ROUND_COUNT
+    return (
+        min((reference + loss) / 2, loss + tolerance, reference + max_rise) if reference else loss
+    )
 
 
 def _create_input(push: Push, calibration: Calibration, layout: FoldLayout) -> ClipInput:

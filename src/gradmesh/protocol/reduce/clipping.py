@@ -36,6 +36,7 @@ from gradmesh.protocol.reduce.expectations import (
     compute_positive_rate,
     estimate_predicted_rate,
     get_job_profile,
+    narrow_allowances,
 )
 from gradmesh.protocol.reduce.fold_layout import get_fold_layout
 from gradmesh.protocol.reduce.folding import Fold, fold_vectors
@@ -161,7 +162,7 @@ def compute_clip(
     reports = [job_medians or item.medians for item in inputs]
     usual_radii = limits * _predict_norms(measured, expected, votes, reports) + _TINY
     (push_weight,) = compute_medians(update.rates[None], votes)
-    profile = get_job_profile(context)
+    expected, profile = narrow_allowances(expected, push_weight, context), get_job_profile(context)
     row_weights = np.minimum(expected.row_weights, compute_max_row_weight(settings, rate, profile))
     row_fractions = push_weight * expected.worker_weights / count_rows(settings)
     if is_calibration:

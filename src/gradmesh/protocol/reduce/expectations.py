@@ -18,6 +18,11 @@ from gradmesh.protocol.reduce.context import RoundContext
 PARALLEL_FACTOR = 1.5
 # If the predicted rate is unknown, attackers can raise it to this multiple of the label rate.
 _MAX_OVERPREDICTION = 2
+# A median loss counts as having risen by this multiple of the label rate, which is about 0.05 of a
+# constant score's loss. The allowances narrow until it has risen by this many further tolerances.
+_LOSS_TOLERANCE, _NARROWING_TOLERANCE_COUNT = 0.3, 2
+# The median of the losses of fewer pushes has a sampling error near that tolerance.
+_MIN_LOSS_PUSH_COUNT = 200
 
 _WorkerValues = tuple[tuple[int, float], ...]
 _profiles: WeakKeyDictionary[Roster, dict[float, JobProfile]] = WeakKeyDictionary()
@@ -30,6 +35,7 @@ class Expectations(NamedTuple):
         worker_weights: The largest weight of one, times the root of their number.
         row_weights: The largest `max_row_weight` of one.
         capped_fractions: Their mean `capped_fraction`, weighted by their label deviations.
+        narrowed_fractions: The same for `narrowed_fraction`.
         surpluses: The sum of their positive label deviations. `deficits` has the negative ones.
         spreads: The length of the sum of their label deviations, if each has its own direction.
     """
@@ -41,6 +47,7 @@ class Expectations(NamedTuple):
     radius_scales: Doubles
     allowances: Doubles
     capped_fractions: Doubles
+    narrowed_fractions: Doubles
     surpluses: Doubles
     deficits: Doubles
     spreads: Doubles
@@ -58,7 +65,8 @@ def _compute_rate_factor(context: RoundContext) -> float:
     calibration, rate = context.clip_state.calibration, get_job_profile(context).positive_rate
     if not (calibration and rate):
         return 1.0
-    return max(calibration.rate_factor, min((calibration.predicted_rate or rate) / rate, 1.0))
+    factor = max(calibration.rate_factor, min((calibration.predicted_rate or rate) / rate, 1.0))
+    return factor * calibration.rate_trend
 
 
 def compute_positive_rate(context: RoundContext) -> float:
@@ -74,7 +82,8 @@ def estimate_predicted_rate(context: RoundContext) -> float:
     """
     rate, calibration = compute_positive_rate(context), context.clip_state.calibration
     if calibration and calibration.predicted_rate:
-        return max(rate - _compute_underprediction(context), calibration.predicted_rate)
+        measured_rate = (rate - _compute_underprediction(context)) / calibration.rate_trend
+        return max(measured_rate, calibration.predicted_rate)
     # At that overprediction, the other workers' gradients must cancel the largest allowances.
     fraction = get_job_profile(context).max_surplus_fraction
     return rate * max(1, PARALLEL_FACTOR * fraction / (1 - (1 - fraction) / _MAX_OVERPREDICTION))
@@ -96,6 +105,37 @@ def compute_expectations(
     if rate:
         columns[-3:] = np.minimum(columns[-3:], max_deviation_ratio * rate * columns[0])
     return Expectations(*columns)
+
+
+def compute_loss_tolerance(context: RoundContext) -> float:
+    return _LOSS_TOLERANCE * context.settings.loss_scale * compute_positive_rate(context)
+
+
+def compute_loss_unit(context: RoundContext) -> float:
+    """A log loss changes with about this power of the label rate. `pow` has no portable bits."""
+    rate = compute_positive_rate(context)
+    return math.sqrt(rate * math.sqrt(rate))
+
+
+def narrow_allowances(
+    expected: Expectations, push_weight: float, context: RoundContext
+) -> Expectations:
+    """Lower the largest allowances across the zero-label gradient while the median loss has risen.
+
+    An honest hotspot can need one with which an attacker ruins a network, but does not raise that
+    loss with it. `push_weight` is that of a push in its average. journal/narrowed-allowances.md
+    """
+    calibration, medians = context.clip_state.calibration, context.clip_state.medians
+    if not (calibration and calibration.reference_loss and medians):
+        return expected
+    push_count = len(context.roster.members) / push_weight
+    tolerance = compute_loss_tolerance(context) * math.sqrt(
+        max(1, _MIN_LOSS_PUSH_COUNT / push_count)
+    )
+    excess = (medians.loss - calibration.reference_loss * compute_loss_unit(context)) / tolerance
+    fraction = min(max((excess - 1) / _NARROWING_TOLERANCE_COUNT, 0.0), 1.0)
+    ranges = expected.capped_fractions - expected.narrowed_fractions
+    return expected._replace(capped_fractions=expected.capped_fractions - fraction * ranges)
 
 
 def _compute_underprediction(context: RoundContext) -> float:
@@ -131,7 +171,7 @@ def _compute_expectation(
     lengths = [scale * max(map(abs, values)) for scale, values in zip(scales, ranges, strict=True)]
     sums = [abs(math.fsum(values)) for values in zip(*ranges, strict=True)]
     length = math.fsum(lengths)
-    capped_length = math.fsum(x * s.capped_fraction for x, s in zip(lengths, shards, strict=True))
+    pairs = list(zip(lengths, shards, strict=True))
     return (
         math.fsum(weights),
         max(weights) * math.sqrt(len(weights)),
@@ -139,7 +179,8 @@ def _compute_expectation(
         _compute_rms(scales, weights),
         _compute_rms([shard.radius_scale for shard in shards], weights),
         _compute_rms(allowances, weights),
-        capped_length / length if length else 1.0,
+        math.fsum(x * shard.capped_fraction for x, shard in pairs) / length if length else 1.0,
+        math.fsum(x * shard.narrowed_fraction for x, shard in pairs) / length if length else 1.0,
         math.fsum(map(max, ranges)),
         -math.fsum(map(min, ranges)),
         max([*sums, math.sqrt(math.fsum(x * x for x in lengths))]),

@@ -24,7 +24,7 @@ MAX_VECTOR_SHIFT = MAX_TOTAL_SHIFT + 12
 # The units in which checkpoints and vectors travel. A vector's have digests of their own.
 STRIPE_BYTES, VECTOR_STRIPE_BYTES = 2**22, 2**21
 _MAX_PADDING_BYTES = 2**16
-MAX_RATE_FACTOR = 1024.0
+MAX_RATE_FACTOR, MAX_RATE_TREND = 1024.0, 2.0
 
 
 Shift = Annotated[int, Meta(ge=0, le=MAX_VECTOR_SHIFT)]
@@ -44,6 +44,10 @@ class Calibration(Struct, frozen=True, array_like=True):
         rate_factor: The median ratio of their present label rates to those of their statistics.
         min_loss: In an entry, the lowest median training loss at a calibration, or 0.
         max_unit: In an entry, the ceiling on the gradient of one positive label, or 0.
+        reference_loss: In an entry, a low median training loss of recent calibrations, divided by
+            `compute_loss_unit`, or 0.
+        rate_trend: In an entry, the factor by which `rate_factor` has risen since the previous
+            calibration. The clip expects that rise again before the next one.
     """
 
     weight: Quantity
@@ -55,6 +59,8 @@ class Calibration(Struct, frozen=True, array_like=True):
     rate_factor: Annotated[float, Meta(ge=1 / MAX_RATE_FACTOR, le=MAX_RATE_FACTOR)] = 1.0
     min_loss: Annotated[float, Meta(ge=0)] = 0.0
     max_unit: Annotated[float, Meta(ge=0)] = 0.0
+    reference_loss: Annotated[float, Meta(ge=0)] = 0.0
+    rate_trend: Annotated[float, Meta(ge=1, le=MAX_RATE_TREND)] = 1.0
 
     def list_hashed_fields(self) -> tuple[object, ...]:
         """Omit the fields with defaults if all have those, as in the entries of 0.6.0."""
