@@ -131,6 +131,15 @@ def test_a_late_sampled_gradient_has_the_minibatches_of_one_whole_pass():
     assert gradient.loss == pytest.approx(expected.loss, 0.1)
 
 
+def test_no_pass_follows_that_in_which_the_time_limit_ends(monkeypatch):
+    learner, row_counts = create_learner()
+    clock = SimpleNamespace(monotonic=lambda: np.count_nonzero(row_counts))
+    monkeypatch.setattr("gradmesh.training.time_limit.time", clock)
+    gradient = learner.compute_gradient(GradientTask(0, 64, 0, max_seconds=2))
+    assert np.count_nonzero(row_counts) == 2 and 200 < max(row_counts) <= 300
+    assert 2 < gradient.next_step_index < 64
+
+
 @pytest.mark.filterwarnings("ignore::DeprecationWarning")
 @pytest.mark.parametrize(
     "convert_module", [torch.jit.script, partial(torch.compile, backend="eager")]

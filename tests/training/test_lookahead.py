@@ -11,6 +11,7 @@ import pytest
 from msgspec.structs import replace
 
 from gradmesh.protocol import Gradient, GradientTask, LearnerState, Step, TableRows, TensorProfile
+from gradmesh.protocol.reduce.contributor import Contributor, Pace
 from gradmesh.provisioning.preflight import check_job
 from gradmesh.simulation.faults import FaultPlan
 from gradmesh.simulation.scenario import Timing
@@ -22,6 +23,7 @@ from gradmesh.training.learner import create_learner
 from gradmesh.training.lookahead import LookaheadLearner
 from tests.optimizers.steps import create_config
 from tests.protocol.cluster import create_settings
+from tests.protocol.parents import CONTEXT, create_context
 from tests.training.problems import create_batch, create_encoding
 
 ENCODING = create_encoding(key_count=1 << 15)
@@ -184,3 +186,25 @@ def test_the_default_reads_only_spare_rows_of_a_large_job_across_sites(
         f"training.rounds = {rounds}\ntraining.batch_size = 2\n{tables}"
     )
     assert check_job(tmp_path / "job.toml").manifest.job.training.lookahead_steps == expected
+
+
+@pytest.mark.parametrize(
+    ("gradient_seconds", "delay_seconds", "expected_count"),
+    [(0.2, 0.3, 6), (0.2, 5.0, 6), (1.0, 1.1, 2), (1.6, 1.7, 0)],
+    ids=["fast", "fast_in_a_long_round", "slow", "late"],
+)
+def test_no_part_starts_that_would_delay_the_next_step(
+    gradient_seconds, delay_seconds, expected_count
+):
+    """A round takes 2 s, and a part half as long as the gradient."""
+    tensors = TensorProfile(1, 1), TensorProfile(WORKER_COUNT * CURSOR_COUNT, 2, is_sparse=True)
+    settings = replace(CONTEXT.settings, tensors=tensors, local_steps=2)
+    learner = LookaheadLearner(CountingLearner(0), TrainingConfig(local_steps=2, lookahead_steps=6))
+    context = create_context(CONTEXT.roster.membership, settings, len(learner.get_parameters()))
+    contributor, count = Contributor(settings, 0, learner, None), 0
+    action = contributor.start_gradient(context, Pace(0.4, 2.0), 0.0)
+    action.finish(action.run(), gradient_seconds)
+    while action := contributor.start_lookahead(Pace(0.4, 2.0, 0.0, delay_seconds)):
+        count, delay_seconds = count + 1, delay_seconds + gradient_seconds / 2
+        action.finish(action.run(), delay_seconds)
+    assert count == expected_count

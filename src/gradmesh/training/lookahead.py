@@ -54,7 +54,7 @@ class LookaheadLearner(LearnerWrapper):
             for rows in tables:
                 rows.values[...] /= total_count
             gradient = replace(gradient, tables=tables)
-        return replace(gradient, lookahead=Lookahead(count, self._compute_part))
+        return replace(gradient, lookahead=Lookahead(count, self._compute_part, self._part_size))
 
     def apply_step(self, step: Step) -> None:
         self._step_count += 1

@@ -132,8 +132,7 @@ class Training:
             now - self._head_at,
         )
         contributor = self._contributor
-        if (
-            action := contributor.start_gradient(context, pace, now)
-            or contributor.start_lookahead()
+        if action := contributor.start_gradient(context, pace, now) or contributor.start_lookahead(
+            pace
         ):
             self._emit(action)

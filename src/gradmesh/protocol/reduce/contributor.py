@@ -148,14 +148,23 @@ class Contributor:
         finish = partial(self._finish_gradient, task, pace)
         return Compute("learner", run, finish, step_count, is_in_memory=not plan.needs_validation)
 
-    def start_lookahead(self) -> Compute[bool] | None:
-        """Call it only while the learner is idle. A later call waits for this one in the queue."""
+    def start_lookahead(self, pace: Pace) -> Compute[bool] | None:
+        """Call it only while the learner is idle.
+
+        The next step waits for this call, which must end within the slack after that is due.
+        """
         lookahead, self._lookahead = self._lookahead, None
+        if not lookahead:
+            return None
+        seconds = lookahead.part_size * statistics.median_low(self._step_durations or [0.0])
+        idle_seconds = max(0.0, pace.round_seconds - pace.delay_seconds)
+        if pace.compute_seconds and seconds > idle_seconds + _SLACK_ROUNDS * pace.round_seconds:
+            return None
 
         def finish_part(has_more: bool, _: float) -> None:
             self._lookahead = lookahead if has_more else None
 
-        return Compute("learner", lookahead.compute_part, finish_part, 1) if lookahead else None
+        return Compute("learner", lookahead.compute_part, finish_part, 1)
 
     def _find_unapplied_total(self, context: RoundContext) -> Total | None:
         """Return the round's total, unless an earlier entry has that one."""

@@ -60,10 +60,12 @@ class Lookahead(NamedTuple):
     Attributes:
         used_count: The minibatches of this gradient that earlier work of this kind has covered.
         compute_part: Does a short part of it, and returns whether any is left.
+        part_size: The minibatches in such a part.
     """
 
     used_count: int
     compute_part: Callable[[], bool]
+    part_size: int = 1
 
 
 @dataclass(frozen=True, slots=True)

@@ -72,10 +72,11 @@ class SampledBackward:
         # The sample only corrects these, so the loss of exact logits is exact.
         losses = binary_cross_entropy_with_logits(logits, labels, reduction="none")
         correction, used_count = torch.zeros((), device=logits.device), 0
+        ends = indexes.searchsorted(sizes.cumsum())
         # One pass is the unit of work. Fewer batches than fill it would save little, and add noise.
-        min_count = int((indexes.searchsorted(sizes.cumsum()) <= sizes.max()).sum())
+        min_count = int((ends <= sizes.max()).sum())
         timely = iterate_batches(batches, min_count) if iterate_batches else batches
-        for part, count in _pool_rows(indexes, timely, sizes.max()):
+        for part, count in _pool_rows(indexes, ends.tolist(), timely, sizes.max()):
             if len(part):
                 sampled = self._compute_logits(slice_batch(rows, part)).float()
                 kept = torch.tensor(part, device=logits.device)
@@ -97,14 +98,16 @@ class SampledBackward:
 
 
 def _pool_rows(
-    indexes: NDArray[np.intp], batches: Iterable[Batch], max_size: int
+    indexes: NDArray[np.intp], ends: Sequence[int], batches: Iterable[Batch], max_size: int
 ) -> Iterator[tuple[NDArray[np.intp], int]]:
-    """Yield the `indexes` in `batches` in large parts, each with a count of added minibatches."""
-    start = stop = row_count = batch_count = 0
-    for batch in batches:
-        row_count, batch_count = row_count + len(batch.labels), batch_count + 1
-        stop = int(indexes.searchsorted(row_count))
-        if stop - start > max_size:
-            yield indexes[start : start + max_size], batch_count
-            start, batch_count = start + max_size, 0
-    yield indexes[start:stop], batch_count
+    """Yield the `indexes` of as many whole `batches` as fit in `max_size` rows, and their count.
+
+    Those of batch `i` end at `ends[i]`. So a time limit leaves no remainder for a further pass.
+    """
+    start = first = count = 0
+    for count, _ in enumerate(batches, 1):
+        if count < len(ends) and ends[count] - start > max_size:
+            yield indexes[start : ends[count - 1]], count - first
+            start, first = ends[count - 1], count
+    if count > first:
+        yield indexes[start : ends[count - 1]], count - first
