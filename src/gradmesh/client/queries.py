@@ -2,7 +2,7 @@
 
 import asyncio
 import math
-from collections.abc import Callable, Coroutine, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Coroutine, Iterable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import dataclass, field
@@ -11,6 +11,7 @@ from typing import TypeVar
 
 import msgspec
 
+from gradmesh.client.relays import RelayClient
 from gradmesh.client.worker_groups import WorkerGroup, group_workers
 from gradmesh.protocol import StripeRequest, WorkerStatus
 from gradmesh.provisioning.kit import Kit
@@ -18,7 +19,7 @@ from gradmesh.transport.control import query_worker
 from gradmesh.transport.errors import LinkError, LinkTimeoutError
 from gradmesh.transport.handshake import Address
 from gradmesh.transport.resolver import has_pending_lookup
-from gradmesh.worker.query_handler import Answer, Query, decode_answer
+from gradmesh.worker.query_handler import MAX_RELAYED_COUNT, Answer, Query, decode_answer
 
 # Each worker knows the whole cluster, so a few answers are enough.
 _FIRST_BATCH_SIZE = 5
@@ -28,8 +29,8 @@ _MAX_UNHEDGED_WORKER_COUNT = 64
 _HEDGED_BATCH_SIZE = 9
 # Machines that are off occupy a connection each until the timeout.
 _MAX_CONNECTION_COUNT = 256
-# Half of a query's CPU time is the TLS handshake, which releases the GIL.
-_THREAD_COUNT = 2
+# Up to this many handshakes take less time than the further round trips through a relay.
+_MAX_DIRECT_WORKER_COUNT = 64
 _TIMEOUT_SECONDS = 5.0
 # After conclusive answers, a paused or cut-off worker may delay the result by this much.
 _STRAGGLER_SECONDS = 0.5
@@ -100,10 +101,9 @@ def query_all_workers(
     if view is not None:
         network = kit.manifest.job.apply_overrides(view.overrides).network
         timeout_seconds = max(_MIN_IDLE_SECONDS, network.liveness_timeout_seconds / 3)
-    parts = (slice(offset, None, _THREAD_COUNT) for offset in range(_THREAD_COUNT))
-    coroutines = [_query_groups(collect_answer, groups, part, timeout_seconds) for part in parts]
-    with ThreadPoolExecutor(_THREAD_COUNT) as executor:
-        list(executor.map(asyncio.run, coroutines))
+    has_relays = len(addresses) > _MAX_DIRECT_WORKER_COUNT and query == Query(attachment="none")
+    relay = RelayClient(kit, addresses, _TIMEOUT_SECONDS) if has_relays else None
+    _run_coroutine(_query_groups(collect_answer, relay, groups, result, timeout_seconds))
     return result
 
 
@@ -166,28 +166,41 @@ async def _query_batch(
 
 
 async def _query_groups(
-    collect_answer: Collector, groups: Sequence[WorkerGroup], part: slice, timeout_seconds: float
+    collect_answer: Collector,
+    relay: RelayClient | None,
+    groups: Sequence[WorkerGroup],
+    result: QueryResult,
+    timeout_seconds: float,
 ) -> None:
-    """Ask `part` of each group, until those have answered or no group is awaited."""
+    """Ask all workers, until those have answered or no group is awaited."""
     total_count = sum(len(group.indexes) for group in groups)
 
-    async def query_in_turn(group: WorkerGroup, indexes: Iterator[int]) -> None:
-        for index in indexes:
-            group.record_progress()
-            await collect_answer(index, group.record_connection)
+    async def query_group(group: WorkerGroup) -> None:
+        """Each group has its own connections, so that a site that drops them delays no other."""
+        share = len(group.indexes) / total_count if group.is_reachable else 1
+        semaphore = asyncio.Semaphore(_FIRST_BATCH_SIZE + int(share * _MAX_CONNECTION_COUNT))
+
+        async def query_directly(index: int) -> None:
+            async with semaphore:
+                group.record_progress()
+                await collect_answer(index, group.record_connection)
             group.pending_indexes.remove(index)
 
-    async def query_part() -> None:
-        """Each group has its own connections, so that a site that drops them delays no other."""
-        coroutines = []
-        for group in groups:
-            share = len(group.indexes) / total_count if group.is_reachable else 1
-            count = _FIRST_BATCH_SIZE + int(share * _MAX_CONNECTION_COUNT / part.step)
-            indexes = iter(group.indexes[part])
-            coroutines += [query_in_turn(group, indexes) for _ in group.indexes[part][:count]]
-        await asyncio.gather(*coroutines)
+        async def query_part(indexes: list[int]) -> None:
+            if relay and len(indexes) > 1:
+                async with semaphore:
+                    group.record_progress()
+                    answers = await relay.fetch_answers(indexes, group.record_connection)
+                result.answers += answers.values()
+                group.pending_indexes -= answers.keys()
+            await asyncio.gather(*map(query_directly, group.pending_indexes.intersection(indexes)))
 
-    task, idle_count = asyncio.create_task(query_part()), 0
+        await asyncio.gather(*map(query_part, group.split_indexes(1 + MAX_RELAYED_COUNT)))
+
+    async def query_all_groups() -> None:
+        await asyncio.gather(*map(query_group, groups))
+
+    task, idle_count = asyncio.create_task(query_all_groups()), 0
     # A loop that was suspended sees its timers before its connections, so one check is too few.
     while idle_count < 2:
         await asyncio.wait([task], timeout=_POLL_SECONDS)

@@ -1,10 +1,14 @@
 """Workers that a command queries together, and whether it still expects their answers."""
 
+import random
 import time
 from collections import defaultdict
 from collections.abc import Collection
 
 from gradmesh.protocol import WorkerStatus
+
+# A site must not seem closed because the connection to its only relay has lost a packet.
+_MIN_PART_COUNT = 4
 
 
 class WorkerGroup:
@@ -16,6 +20,13 @@ class WorkerGroup:
         self.pending_indexes = set(indexes)
         self._has_connection = False
         self._progress_time = time.monotonic()
+
+    def split_indexes(self, max_size: int) -> list[list[int]]:
+        """Return the parts that one relay can ask. They are random, since a relay may be busy."""
+        count = max(_MIN_PART_COUNT, -(-len(self.indexes) // max_size))
+        count = count if self.is_reachable else len(self.indexes)
+        indexes = random.Random().sample(self.indexes, len(self.indexes))
+        return [indexes[offset::count] for offset in range(count)]
 
     def record_progress(self) -> None:
         self._progress_time = time.monotonic()

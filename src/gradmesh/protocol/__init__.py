@@ -127,7 +127,14 @@ from gradmesh.protocol.wire.settings import (
     TrackingConfig,
     override_table,
 )
-from gradmesh.protocol.wire.signatures import SIGNATURE_SIZE, Envelope, Signer, compute_digest
+from gradmesh.protocol.wire.signatures import (
+    SIGNATURE_SIZE,
+    Envelope,
+    Signer,
+    compute_digest,
+    decode_statement,
+    sign_statement,
+)
 from gradmesh.protocol.wire.status import (
     LIMITED_WEIGHT,
     AuditVerdict,
@@ -247,6 +254,7 @@ __all__ = [
     "decode_mask",
     "decode_packet",
     "decode_record",
+    "decode_statement",
     "encode_job_state",
     "encode_mask",
     "encode_packet",
@@ -268,6 +276,7 @@ __all__ = [
     "replay_total",
     "resume_ledger",
     "select_bits",
+    "sign_statement",
     "sum_remaining_factors",
     "summarize_weights",
     "write_checkpoint",

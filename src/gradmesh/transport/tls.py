@@ -25,6 +25,9 @@ MAX_BYTES_PER_KEY = 2**38
 _SWITCH_INTERVAL_SECONDS = 0.0001
 # SSL_MODE_ENABLE_PARTIAL_WRITE, with which each write returns after one record.
 _PARTIAL_WRITE_MODE = 1
+# SSL_MODE_NO_AUTO_CHAIN. Otherwise a quarter of a handshake builds, sends and parses a chain with
+# the authority's certificate, which the peer already has.
+_NO_AUTO_CHAIN_MODE = 8
 _CIPHER_SUITES = b"TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384:TLS_CHACHA20_POLY1305_SHA256"
 
 
@@ -62,6 +65,7 @@ def create_tls_settings(
     settings.set_options(SSL.OP_NO_TICKET)
     settings.set_session_cache_mode(SSL.SESS_CACHE_OFF)
     settings.clear_mode(_PARTIAL_WRITE_MODE)
+    settings.set_mode(_NO_AUTO_CHAIN_MODE)
     store = settings.get_cert_store()
     assert store is not None
     try:

@@ -34,6 +34,7 @@ from gradmesh.worker.publication import (
 )
 from gradmesh.worker.quality_gossip import QualityGossip, has_reports
 from gradmesh.worker.query_handler import answer_query
+from gradmesh.worker.relayed_queries import QueryRelay
 from gradmesh.worker.shard_learner import ShardLearner, add_rejected_files
 from gradmesh.worker.successors import SuccessorClient
 
@@ -61,6 +62,7 @@ class WorkerDriver(EndpointDriver):
         }
         self._write_event = partial(write_log, components.event_log)
         self._kit_writer = KitAmendmentWriter(components.kit, components.event_log)
+        self._query_relay = QueryRelay(self)
         self._successors = SuccessorClient(
             components.kit.manifest.create_hello(), self.apply_amendments
         )
@@ -119,7 +121,7 @@ class WorkerDriver(EndpointDriver):
     def handle_control(self, identity: Identity, payload: bytes) -> bytes | asyncio.Future[bytes]:
         if self._outcome.done():
             return b""
-        return answer_query(self, identity, payload)
+        return answer_query(self, self._query_relay, identity, payload)
 
     def run_computation(self, action: Compute[Any]) -> Any:
         """Called on the thread of `action.queue`, or on the loop."""

@@ -4,20 +4,24 @@ import asyncio
 from collections.abc import Iterable
 from datetime import datetime
 from importlib.metadata import version
-from typing import Literal
+from typing import Annotated, Literal
 
 import msgspec
-from msgspec import Struct
+from msgspec import Meta, Struct
 
 from gradmesh.decoding import create_checked_decoder
 from gradmesh.monitoring.history import History
 from gradmesh.monitoring.quality import WorkerReport
-from gradmesh.protocol import StripeRequest, WorkerStatus, compute_digest
+from gradmesh.protocol import StripeRequest, WorkerStatus, compute_digest, sign_statement
 from gradmesh.transport.certificates import Identity
 from gradmesh.worker.endpoint_driver import EndpointDriver
+from gradmesh.worker.relayed_queries import QueryRelay
+from gradmesh.worker.signer import CertificateSigner
 
 # Read at import, because an upgrade replaces the files under a running worker.
 RELEASE = version("gradmesh")
+NONCE_BYTES = 16
+MAX_RELAYED_COUNT = 15
 
 
 class Query(Struct, frozen=True):
@@ -26,7 +30,8 @@ class Query(Struct, frozen=True):
     A worker obeys `is_stop_request` only from the operator's kit and from its own. With an
     `attachment`, the answer omits the other members, because many workers are asked. It repeats
     `padding`, which tests a link with full-sized packets. The reply to `stripe` is no `Answer`, but
-    that part of a checkpoint, or nothing.
+    that part of a checkpoint, or nothing. The reply to a `nonce` is a list of envelopes, with a
+    `SignedAnswer` of this worker and of each of `relayed_indexes` that has answered it.
     """
 
     signed_amendments: tuple[bytes, ...] = ()
@@ -34,6 +39,8 @@ class Query(Struct, frozen=True):
     attachment: Literal["history", "amendments", "none"] | None = None
     padding: bytes = b""
     stripe: StripeRequest | None = None
+    nonce: Annotated[bytes, Meta(max_length=NONCE_BYTES)] = b""
+    relayed_indexes: Annotated[tuple[int, ...], Meta(max_length=MAX_RELAYED_COUNT)] = ()
 
 
 class Answer(Struct, frozen=True):
@@ -49,6 +56,11 @@ class Answer(Struct, frozen=True):
     reports: tuple[WorkerReport, ...] = ()
 
 
+class SignedAnswer(Struct, frozen=True):
+    nonce: bytes
+    answer: Answer
+
+
 decode_query = create_checked_decoder(msgspec.msgpack.Decoder(Query))
 decode_answer = create_checked_decoder(msgspec.msgpack.Decoder(Answer))
 
@@ -59,7 +71,7 @@ def compute_amendment_digests(signed_amendments: Iterable[bytes]) -> bytes:
 
 
 def answer_query(
-    driver: EndpointDriver, identity: Identity, payload: bytes
+    driver: EndpointDriver, relay: QueryRelay, identity: Identity, payload: bytes
 ) -> bytes | asyncio.Future[bytes]:
     """Return the encoded `Answer`. Its round counts as published."""
     query, recorder = _apply_query(driver, identity, payload), driver.components.history_recorder
@@ -77,7 +89,13 @@ def answer_query(
         padding=query.padding,
         reports=tuple(r for r in reports if not query.attachment or r.index == status.index),
     )
-    return msgspec.msgpack.encode(answer)
+    if not query.nonce:
+        return msgspec.msgpack.encode(answer)
+    kit, membership = driver.components.kit, driver.components.membership
+    signer = CertificateSigner(kit.manifest.job_id, kit.credentials, membership)
+    envelope = sign_statement(signer, status.index, SignedAnswer(query.nonce, answer))
+    relayed_query = msgspec.msgpack.encode(Query(attachment="none", nonce=query.nonce))
+    return relay.collect_answers(envelope, query.relayed_indexes, relayed_query)
 
 
 def _apply_query(driver: EndpointDriver, identity: Identity, payload: bytes) -> Query:
