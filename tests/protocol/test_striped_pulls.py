@@ -109,6 +109,25 @@ def test_neighbors_that_withhold_or_alter_stripes_cost_little_time(is_altered):
     assert simulator.audit().missing_workers == ()
 
 
+@pytest.mark.parametrize("slow_count", [1, 7])
+def test_a_head_that_becomes_slow_ends_its_term_once(slow_count):
+    """With 7, its whole site is slow, so no later term has a better head."""
+    simulator = create_simulator(
+        create_topology([7] * 5), settings=create_large_settings(), timing=Timing(step_seconds=0.2)
+    )
+    run_to_position(simulator, 3)
+    leader = next(node for node in list_nodes(simulator) if node.roles.leader)
+    head = next(i for i in leader.roles.router.children if i // 7 != leader.index // 7)
+    site = range(head - head % 7, head - head % 7 + 7)
+    simulator.inject_fault(Slow(workers=(head,) if slow_count == 1 else tuple(site)))
+    terms = [leader.roles.term]
+    for position in (13, 23):
+        run_to_position(simulator, position)
+        terms.append(leader.roles.term)
+    assert terms[0] < terms[1] == terms[2]
+    assert slow_count > 1 or not simulator.workers[head].node.roles.router.children
+
+
 def test_slow_workers_get_no_children():
     def record_parents():
         parents.update(n.index for n in list_nodes(simulator) if n.roles.inbox.history.inputs)

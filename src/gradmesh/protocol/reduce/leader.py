@@ -27,7 +27,7 @@ from gradmesh.protocol.reduce.proposals import (
 from gradmesh.protocol.reduce.validity import select_pushes
 from gradmesh.protocol.wire.actions import ActionSink, Compute, Log
 from gradmesh.protocol.wire.entries import Entry, SignedHeader
-from gradmesh.protocol.wire.masks import create_mask, list_indexes
+from gradmesh.protocol.wire.masks import create_mask, decode_mask, list_indexes
 from gradmesh.protocol.wire.messages import Endorsement, Proposal
 from gradmesh.protocol.wire.pushes import Vote
 from gradmesh.protocol.wire.status import WaitReason
@@ -79,6 +79,7 @@ class Leader:
         self._round_deadline = RoundDeadline(inbox, links)
         self._late_masks = deque[int](maxlen=_LATE_ROUND_COUNT)
         self._narrow_mask = self._spare_mask = 0
+        self._slow_masks = deque([0], maxlen=_LATE_ROUND_COUNT)
         self._missed_mask = self._returned_count = 0
         self.start_round()
 
@@ -232,7 +233,7 @@ class Leader:
         inbox, context = self._inbox, self._inbox.context
         self.closed_at, self.deadline, self.wait_reason = now, math.inf, "gradients"
         self._is_slow = self._watchdog.must_hand_over(self._round_deadline.close_round(now))
-        self._is_slow |= self._has_outdated_tree()
+        self._is_slow |= self._has_outdated_tree() | self._has_slow_head()
         pushes = inbox.list_pushes(self._index, self._router.children)
         selected, duplicate_mask = select_pushes(pushes)
         if context.has_large_vectors and not duplicate_mask:
@@ -258,6 +259,14 @@ class Leader:
         self._missed_mask |= ~context.contributor_mask
         self._returned_count = (self._missed_mask & context.contributor_mask).bit_count()
         return 0 < context.roster.attacker_count < self._returned_count <= previous_count
+
+    def _has_slow_head(self) -> bool:
+        """One that was slow when the tree was planned has no replacement in the next term."""
+        context, children = self._inbox.context, self._router.children
+        self._slow_masks.append(context.slow_mask & ~self._first_context.slow_mask)
+        mask = reduce(and_, self._slow_masks) if context.roster.attacker_count else 0
+        links = (link for peer, link in children.items() if mask >> peer & 1)
+        return any(decode_mask(link.state.subtree).bit_count() > 1 for link in links)
 
     def _select_next_term(self, votes: dict[int, Vote]) -> int | None:
         """Hand over to a leader that this one can dial, and so remains connected to."""
