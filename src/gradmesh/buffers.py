@@ -47,12 +47,12 @@ def copy_array(values: NDArray[Any]) -> NDArray[Any]:
     return copy
 
 
-def release_idle_blocks() -> bool:
-    """Release the blocks that nothing has used since the previous call. Return whether any was."""
-    blocks = [_free_blocks.pop(key, None) for key in _idle_keys.copy()]
+def release_idle_blocks() -> None:
+    """Release the blocks that nothing has used since the previous call."""
+    for key in _idle_keys.copy():
+        _free_blocks.pop(key, None)
     _idle_keys.clear()
     _idle_keys.update(_free_blocks.copy())
-    return any(block is not None for block in blocks)
 
 
 def _compute_capacity(byte_count: int) -> int:

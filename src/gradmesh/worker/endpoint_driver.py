@@ -129,9 +129,9 @@ class EndpointDriver(ABC):
             host.report_port(await self._endpoint.listen(*address))
 
     def _release_idle_memory(self) -> None:
-        """A start or a catch-up leaves blocks of sizes that no round uses."""
-        if release_idle_blocks():
-            release_free_pages()
+        """A catch-up leaves free blocks that no round uses, in the pool and in the heap."""
+        release_idle_blocks()
+        release_free_pages()
         self._loop.call_later(_IDLE_BLOCK_SECONDS, self._release_idle_memory)
 
     def _hold_port(self) -> None:
