@@ -23,5 +23,4 @@ def run_gated_computation(driver, action):
 
 if __name__ == "__main__":
     WorkerDriver.run_computation = run_gated_computation
-    WorkerDriver._may_block = lambda _, action: action.queue != "vectors"
     app()

@@ -104,17 +104,16 @@ def test_a_worker_answers_while_a_sync_hangs(workspace, patch):
             worker.kill()
 
 
-@pytest.mark.parametrize("is_directory", [False, True])
-def test_only_calls_that_read_no_file_run_on_the_loop(workspace, is_directory):
-    job_path = workspace.create_fraud_job(1, rounds=60)
-    if is_directory:
-        (shard,) = (job_path.parent / "shards").iterdir()
-        shard.with_suffix("").mkdir()
-        shard.rename(shard.with_suffix("") / shard.name)
+@pytest.mark.parametrize("is_built_in", [False, True])
+def test_only_sums_and_built_in_steps_run_on_the_loop(workspace, is_built_in):
+    if is_built_in:
+        workspace.create_fraud_job(2, rounds=60)
+    else:
+        workspace.create_weight_job([2, 2], rounds=60)
     source = f"{THREAD_RECORDING_SOURCE}import gradmesh.__main__"
     subprocess.run([sys.executable, "-c", source, *TRAIN], check=True)
     names = set((workspace.path / "inline_calls").read_text().split())
-    assert names - {"vectors"} == ({"step"} if is_directory else {"step", "gradient"})
+    assert names == ({"vectors", "step"} if is_built_in else {"vectors"})
 
 
 def test_a_worker_raises_its_descriptor_limit(workspace):

@@ -95,7 +95,6 @@ class ShardSampler:
 
     Attributes:
         window_rows: The selected rows, and the problems of their selection.
-        is_in_memory: Whether `read_batch` reads no file.
     """
 
     def __init__(
@@ -241,9 +240,9 @@ class ShardSampler:
         self._row_groups, self._segment_count = row_groups, segment_count
         self.row_count = sum(g.row_count for g in row_groups) if all_rows is None else len(all_rows)
         self.window_rows = window_rows.add_row_count(self.row_count)
-        self.is_in_memory = isinstance(all_rows, np.ndarray)
+        is_in_memory = isinstance(all_rows, np.ndarray)
         self._segments = Prefetcher(self._load_segment, is_enabled=segment_count > 1)
-        self._windows = Prefetcher(self._load_window, is_enabled=not self.is_in_memory)
+        self._windows = Prefetcher(self._load_window, is_enabled=not is_in_memory)
 
     def _load_arrays_in_child(
         self, sources: Sequence[Source], readers: Mapping[str, RowReader]

@@ -205,7 +205,7 @@ class WorkerDriver(EndpointDriver):
         """Return whether it could stall on a disk or in the user's code, and with it the loop."""
         learner = self.components.learner
         if action.is_in_memory and isinstance(learner, ShardLearner):
-            return learner.may_block(is_gradient=action.step_count > 0)
+            return not learner.is_built_in
         return action.queue != "vectors"
 
     def _try_computation(self, action: Compute[Any]) -> Any:

@@ -49,9 +49,7 @@ class ShardLearner(LearnerWrapper):
         super().__init__(learner)
         self._shard = shard
         self._monitor = monitor
-        self._is_built_in = is_built_in
-        # The first gradient may save the validation rows.
-        self._has_gradient = False
+        self.is_built_in = is_built_in
         self._job_config, self._config = config, override_table(config, "data", overrides or {})
         # The job may have counted the first cursors from an earlier process, and so ignores them.
         self._pending_report_count = MAX_UNAPPLIED_ROUNDS + 1 if has_lost_rows else 0
@@ -65,13 +63,6 @@ class ShardLearner(LearnerWrapper):
             shard.rejected_files if isinstance(shard, GrowingShard) else shard.window_rows.problems
         )
 
-    def may_block(self, *, is_gradient: bool) -> bool:
-        """Return whether the next step or gradient may use a file or run the user's code."""
-        if not (self._is_built_in and is_gradient):
-            return not self._is_built_in
-        is_loaded = isinstance(self._shard, ShardSampler) and self._shard.is_in_memory
-        return not (is_loaded and self._has_gradient) or bool(self._job_config.time_column)
-
     def compute_gradient(self, task: GradientTask) -> Gradient:
         shard, has_lost_rows = self._shard, False
         if self._job_config.time_column:
@@ -84,7 +75,7 @@ class ShardLearner(LearnerWrapper):
             shard.update_config(config)
         if isinstance(shard, GrowingShard):
             shard.extend_replay(MAX_UNAPPLIED_ROUNDS * task.step_count)
-        gradient, self._has_gradient = self._learner.compute_gradient(task), True
+        gradient = self._learner.compute_gradient(task)
         steps = range(task.step_index, gradient.next_step_index)
         has_lost_rows |= isinstance(shard, GrowingShard) and shard.has_removed_files(steps)
         is_repeated = task.step_index == self._reported_index

@@ -145,8 +145,7 @@ class Contributor:
             seconds = statistics.median_high(self._step_durations) * step_count
             self.expected_seconds = self._pause_seconds.get(plan.position, seconds)
         run = partial(compute_contribution, self._learner, task, self._index, context)
-        finish = partial(self._finish_gradient, task, pace)
-        return Compute("learner", run, finish, step_count, is_in_memory=not plan.needs_validation)
+        return Compute("learner", run, partial(self._finish_gradient, task, pace), step_count)
 
     def start_lookahead(self, pace: Pace) -> Compute[bool] | None:
         """Call it only while the learner is idle.

@@ -26,7 +26,7 @@ class Compute(Generic[Result]):
 
     The actions of one `queue` run one at a time, in order. `run` changes nothing in the core. If it
     raises, the process must end. `step_count` is the number of minibatches that it reads.
-    A call of the learner `is_in_memory` if it reads no file, unless the learner does.
+    A step of the learner `is_in_memory` if its entry need not be read from the log.
     """
 
     queue: QueueName
