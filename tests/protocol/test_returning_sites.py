@@ -10,7 +10,7 @@ from gradmesh.protocol import decode_mask, decode_packet, encode_packet
 from gradmesh.protocol.wire.entries import SignedHeader
 from gradmesh.protocol.wire.messages import Entries, Submission, TermCertificate, VectorCopy
 from gradmesh.simulation.bandwidth import BandwidthModel
-from gradmesh.simulation.faults import Partition
+from gradmesh.simulation.faults import Partition, Pause, Stall
 from gradmesh.simulation.scenario import ConnectionModel, Timing
 from gradmesh.simulation.simulator import Simulator
 from gradmesh.simulation.weight_test import create_topology
@@ -159,3 +159,30 @@ def test_the_links_of_the_next_term_carry_a_vector_during_a_term_of_two_rounds()
     pushed = {(i, j) for i, j, message in records if type(message) is Submission}
     remote = {(i, j) for i, j in pushed if i // SITE_SIZE != j // SITE_SIZE}
     assert remote and remote <= copied
+
+
+def test_a_child_that_has_pushed_returns_to_its_planned_parent_only_with_the_next_entry():
+    simulator = start_job(round_seconds=5.0)
+    wait_for_entry(simulator)
+    simulator.queue.run_for(1)
+    nodes = [simulator.workers[index].node for index in find_remote_site(simulator)]
+    [head] = [node for node in nodes if len(node.roles.router.path) == 1]
+    slow_indexes = tuple(
+        i for i in simulator.workers if i // SITE_SIZE == find_leader(simulator) // SITE_SIZE
+    )
+    simulator.inject_fault(stall := Stall(workers=slow_indexes))
+    apply_fault(simulator, Pause(workers=(head.index,)), 6)
+    records = record_messages(simulator)
+    simulator.queue.run_for(3)
+    assert not [i for i, j, message in records if j == head.index and type(message) is Submission]
+    simulator.remove_fault(stall)
+    measure_rounds(simulator, 2)
+    assert all(node.roles.router.parent.peer == head.index for node in nodes if node is not head)
+
+
+def test_a_handover_after_a_long_round_reports_no_lost_quorum():
+    simulator = start_job(reroute_rounds=2, round_seconds=3.0)
+    term = find_newest_node(simulator).roles.term
+    while find_newest_node(simulator).roles.term < term + 3:
+        simulator.queue.run_for(0.02)
+        assert "quorum" not in {node.wait_reason for node in list_nodes(simulator)}
