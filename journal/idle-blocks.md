@@ -9,4 +9,7 @@ No later round allocated a block, and a checkpoint's copy came on top of them.
 
 My first version trimmed only if it had released a block. On real workers it gained nothing: checkpoints had begun to use the pool, which then freed the small blocks by itself, and glibc kept their 500 MB.
 
+With both, a restarted worker fell from 2,095 to 1,650 MiB after five minutes, and one with a lost disk from 1,820 to 1,490. The others had 1,600 to 1,660, which now includes the blocks of a checkpoint's copy.
+The peak during the catch-up remains.
+
 **Tests.** `test_only_blocks_without_a_use_between_two_calls_are_released` and `test_a_running_worker_releases_an_idle_block`.

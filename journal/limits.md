@@ -40,6 +40,7 @@ Jobs had 250 rounds. Cells are the held-out loss relative to the reference, whic
 | The same | `workers` | Logistic | +0.01% | 0.0% |
 | The same, and its worker is down for a fifth of the job | `rows` | Logistic | +0.06% | +0.9% |
 | The same without that fault, 1% positives | `rows` | MLP | -1.0% | +2.2% |
+| The same, with label rates that differ over a hundredfold | `rows` | Logistic | -0.04% | +0.5% |
 | Three have 1,000 times the rows | `rows` | Logistic | +0.06% | +0.3% |
 | Sizes spread over a factor of 100 | `rows` | Logistic | +0.02% | +0.3% |
 | From 30 to 300,000 rows, 0.6% positives | `rows` | Logistic | +0.01% | +0.8% |
