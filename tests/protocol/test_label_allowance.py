@@ -159,7 +159,7 @@ def find_max_deviation(job, calibration, median_loss):
 @pytest.mark.parametrize(
     ("losses", "factors", "expected_fraction"),
     [
-        ([0.01, 0.0105], [1, 1], 1),
+        ([0.01, 0.0103], [1, 1], 1),
         ([0.01, 0.02], [1, 1], 0.5),
         ([0.01, *[0.02] * 8], [1] * 9, 0.5),
         ([0.01, *[0.012] * 160], [1] * 161, 1),
@@ -174,11 +174,11 @@ def test_a_higher_loss_narrows_a_hotspots_allowance(losses, factors, expected_fr
     assert after / before == pytest.approx(expected_fraction, rel=0.07)
 
 
-def test_a_hotspot_that_has_most_positives_keeps_most_of_its_allowance_at_any_loss():
+def test_a_hotspot_that_has_most_positives_keeps_its_allowance_at_any_loss():
     job, rates = create_job(0.4)
     calibration = log_calibrations(job, rates, [0.03], [1])
     usual, narrowed = (find_max_deviation(job, calibration, loss) for loss in (0.03, 1))
-    assert usual > 0.7 * (rates[0] - rates.mean()) and narrowed > 0.6 * usual
+    assert narrowed == usual > 0.4 * (rates[0] - rates.mean())
 
 
 def test_a_hotspot_passes_while_all_rates_go_on_rising():

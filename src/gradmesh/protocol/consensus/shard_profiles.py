@@ -23,8 +23,9 @@ _MAX_GRADIENT_SCALE = 0.4
 # This is for the label deviation across the zero-label gradient, in multiples of the job's rate.
 # A larger hotspot needs no more, because the model fits its frauds. A `gradient_scale` can multiply
 # a deviation only up to the second value.
-_MAX_ORTHOGONAL_DEVIATION, _MAX_SCALED_DEVIATION = 0.9, 0.45
-# While the loss has risen, that sum is lower by the first value, but at least the second.
+_MAX_ORTHOGONAL_DEVIATION, _MAX_SCALED_DEVIATION = 0.6, 0.45
+# While the loss has risen, the sum that the shards ask for is lower by the first value, but at
+# least the second. So a hotspot that has most of the job's positives keeps the ceiling.
 _NARROWING, _MIN_NARROWED_DEVIATION = 0.3, 0.15
 # A shard is likely to be clipped if its statistics exceed a ceiling by this factor.
 _CAPPED_FACTOR = 2
@@ -108,8 +109,8 @@ def compute_job_profile(membership: Membership, provisioned_rate: float) -> JobP
     max_scaled = _find_cap(lengths.values(), count, _MAX_SCALED_DEVIATION * max(other_labels, 0))
     capped = {i: max(abs(deviations[i]), min(length, max_scaled)) for i, length in lengths.items()}
     max_length = _find_cap(capped.values(), count, _MAX_ORTHOGONAL_DEVIATION * max(other_labels, 0))
-    capped = {index: min(length, max_length) for index, length in capped.items()}
     narrowed_sum = math.fsum(heapq.nlargest(count, capped.values())) - _NARROWING * other_labels
+    capped = {index: min(length, max_length) for index, length in capped.items()}
     narrowed_sum = max(narrowed_sum, _MIN_NARROWED_DEVIATION * other_labels, 0)
     narrowed = _find_cap(capped.values(), count, narrowed_sum)
     shards = {

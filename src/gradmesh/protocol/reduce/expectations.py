@@ -19,8 +19,8 @@ PARALLEL_FACTOR = 1.5
 # If the predicted rate is unknown, attackers can raise it to this multiple of the label rate.
 _MAX_OVERPREDICTION = 2
 # A median loss counts as having risen by this multiple of the label rate, which is about 0.05 of a
-# constant score's loss. The allowances narrow until it has risen by this many further tolerances.
-_LOSS_TOLERANCE, _NARROWING_TOLERANCE_COUNT = 0.3, 2
+# constant score's loss. The allowances begin to narrow at this fraction of that rise.
+_LOSS_TOLERANCE, _NARROWING_START = 0.3, 0.25
 # The median of the losses of fewer pushes has a sampling error near that tolerance.
 _MIN_LOSS_PUSH_COUNT = 200
 
@@ -133,7 +133,7 @@ def narrow_allowances(
         max(1, _MIN_LOSS_PUSH_COUNT / push_count)
     )
     excess = (medians.loss - calibration.reference_loss * compute_loss_unit(context)) / tolerance
-    fraction = min(max((excess - 1) / _NARROWING_TOLERANCE_COUNT, 0.0), 1.0)
+    fraction = min(max((excess - _NARROWING_START) / (1 - _NARROWING_START), 0.0), 1.0)
     ranges = expected.capped_fractions - expected.narrowed_fractions
     return expected._replace(capped_fractions=expected.capped_fractions - fraction * ranges)
 
