@@ -64,6 +64,8 @@ With both closed, that seed is 12% to 15% low again, with less loss than the und
 A calibration has four more numbers and one more forward pass, or three for a factory's model. If all label rates rise threefold between two calibrations, a hotspot is clipped until the next:
 0.94 for a tenfold rise over 160 rounds, and 0.87 for a step, as before. The loss was equal to the undefended one in both.
 
+[heavy-rows.md](heavy-rows.md) and [narrowed-allowances.md](narrowed-allowances.md) have the later fixes of the heavy rows and of the next two attacks.
+
 **Open.** On the final rules and two seeds that I had hardly tuned on, two Newton attacks on the MLP exceed the bound: 39 from the shifted hotspot, and 23 after all rates have fallen.
 The former had 6 to 24 on other seeds and rules, and I did not trace it. It may come from the first 28 rounds, which have no ceiling, or from the floor that its scale widens.
 With 60 workers, the attack on tiny shards had seven honest workers named, which I did not trace either. I had no time for a third seed, or for most cells with 60 workers.

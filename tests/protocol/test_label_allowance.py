@@ -185,3 +185,10 @@ def test_a_hotspot_passes_while_all_rates_go_on_rising():
     job, rates = create_job(0.05)
     calibration = log_calibrations(job, rates, [0.01, 0.016], [1, 1.8])
     assert find_max_rate(job, calibration, 1.8 * rates.mean(), 1.8 * rates) > 1.8**2 * rates[0]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="other rows can have that loss too")
+def test_the_allowance_stays_narrow_in_an_attack_of_thousands_of_rounds():
+    job, rates = create_job(0.01)
+    calibration = log_calibrations(job, rates, [0.01, *[0.012] * 160], [1] * 161)
+    assert find_max_deviation(job, calibration, 0.012) < find_max_deviation(job, calibration, 0.01)
