@@ -51,6 +51,21 @@ These are from a busy machine, where only the ratios mean something.
 
 With AVX-512, the new kernels use only half of a register. A dense sketch then takes 0.7 ms for 1.5M values, not 0.4, and the encoding 1.5 ms, not 1.1. Sums are still faster.
 
+## On real processes
+
+24 workers of `reference` in six emulated sites, on one idle machine with 32 cores: 20 rounds of one batch, seed 3, with TLS, the log and the defence. Only these changes differ, and no run had an error.
+
+| Three alternating runs each | Before | After |
+|---|---|---|
+| Seconds | 34, 25, 36 | 35, 25, 35 |
+| The median worker's longest round | 1.00 to 1.07 s | 0.83 to 0.92 s |
+| CPU seconds of the machine, with the start | 686 to 1,006 | 596 to 672 |
+| Batches of lookahead in a round | 2.72 to 2.78 | 2.52 to 2.68 |
+| Loss | 0.10960 to 0.10974 | 0.10973 to 0.11005 |
+
+So this job's wall time did not change. Its 20 rounds can account for only 20 s, and I did not trace the rest, in which all workers write their results to one disk.
+The loss rose by 0.0002, in step with the rows that the lookahead no longer read. I did not separate the shorter rounds from the new limit on the lookahead as the cause of that.
+
 ## Options that were not kept
 
 | Option | Result |

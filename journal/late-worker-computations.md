@@ -20,6 +20,7 @@ A part started whenever the learner was idle. And a pass had exactly `batch_size
 
 The expected duration follows from the worker's own gradients, which overestimates it by about half. A part's own last duration would never be renewed after one stall.
 [An earlier attempt](first-rounds.md) was within the noise. This one has not been timed on real machines either.
+It costs rows: [24 local workers](large-computations.md#on-real-processes) with rounds under 0.9 s read 5% less lookahead, although their rounds had also become shorter.
 
 A pass now has whole minibatches. The least gradient is still one pass, because a smaller one had an honest worker named as clipped.
 
