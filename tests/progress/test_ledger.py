@@ -201,7 +201,7 @@ def test_a_job_keeps_its_shares_and_its_goodput_under_churn(worker_count):
         debtors = set(np.flatnonzero(log.compute_shares() < 0.98).tolist())
         assert debtors <= set(missing_workers) <= debtors | find_late_workers(log)
         round_count += log.plan.round
-    assert 10 * 1200 / round_count >= 0.9
+    assert 10 * 1200 / round_count >= 0.95
 
 
 @pytest.mark.parametrize(("worker_count", "rounds"), [(30, 200), (30, 1000), (900, 1000)])

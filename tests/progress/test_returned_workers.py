@@ -63,7 +63,7 @@ def test_thirty_kills_name_nobody_within_the_limit_on_repairs(max_length, seed):
     kills = generator.integers((1, 0, 1), (300, 5, max_length), (30, 3)).tolist()
     run_with_kills(log, kills)
     assert not log.summarize_weights().missing_workers
-    assert log.ledger.extension_rounds <= 2 * log.ledger.workers["missed_count"].sum()
+    assert log.ledger.extension_rounds <= 2 * log.ledger.incomplete_step_count
 
 
 @pytest.mark.parametrize("start", [20, 120, 170, 190])

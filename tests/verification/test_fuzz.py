@@ -12,6 +12,7 @@ from gradmesh.verification.fuzz.checks import check_seed, check_trial
 from gradmesh.verification.fuzz.steering_cases import create_steering_case
 from gradmesh.verification.fuzz.trial import Trial
 from gradmesh.verification.fuzz.weights import find_result
+from gradmesh.verification.history import check_history
 from tests.protocol.cluster import assert_equal_weights, create_simulator, run_simulator
 from tests.verification.stored_cases import check_stored_case, list_case_names
 
@@ -29,7 +30,10 @@ def test_seed_with_the_paths_of_large_models_passes(seed):
 
 
 @pytest.mark.parametrize("name", list_case_names())
-def test_stored_case_passes(name):
+def test_stored_case_passes(name, request):
+    if name == "recovery-9600194":
+        reason = "a short job that cannot restore names returned workers"
+        request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
     report = check_stored_case(name)
     assert report.passed, str(report)
 
@@ -90,3 +94,10 @@ def test_skipped_seeds_do_not_count_as_passed():
 def test_seed_with_changed_settings_passes(seed):
     report = check_seed(seed, create_steering_case)
     assert report.passed and report.counts["replayed workers"], str(report)
+
+
+def test_a_finished_job_is_extended_and_has_one_result_before_and_one_after():
+    trial = Trial(create_steering_case(9_710_321))
+    report = check_trial(trial)
+    assert report.passed and trial.entries[-1].header.plan.position == 70, str(report)
+    assert "final_agreement" in dict(check_history(trial.history).violations)

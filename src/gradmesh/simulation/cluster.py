@@ -93,13 +93,14 @@ class SimulatedCluster(ABC):
         return {index for status in statuses for index in status.term.required_workers}
 
     def waive_workers(self, indexes: Iterable[int]) -> None:
-        """Hand a waiver to all running workers. The scenario's later amendments follow it."""
-        version, waived = self.membership.version, tuple(sorted(indexes))
-        waiver = Amendment(version, "waive", self._dial_rules.members[waived[0]])
-        later = [
-            (self.progress, replace(waiver, waived_indexes=waived)),
-            *self._amendments[version:],
-        ]
+        waived = tuple(sorted(indexes))
+        member = self._dial_rules.members[waived[0]]
+        self.issue_amendment(Amendment(0, "waive", member, waived_indexes=waived))
+
+    def issue_amendment(self, amendment: Amendment) -> None:
+        """Hand it to all running workers as the next version. The scenario's others follow it."""
+        version = self.membership.version
+        later = [(self.progress, replace(amendment, version=version)), *self._amendments[version:]]
         self._amendments[version:] = [(p, replace(a, version=a.version + 1)) for p, a in later]
         self.membership = self.scenario.create_membership(version + 1)
         for worker in self.workers.values():

@@ -285,7 +285,8 @@ def _record_rows(
     deficits, (is_contributing, _, step_counts) = accounts["row_deficit"], participation
     if not (round_sum.step_counts or np.count_nonzero(deficits)):
         return
-    if not (median_count := np.median(step_counts[is_contributing])):
+    counts = np.sort(step_counts[is_contributing])
+    if not (median_count := (counts[len(counts) // 2] + counts[(len(counts) - 1) // 2]) / 2):
         return
     span = settings.decay_rounds if settings.is_continuous else math.inf
     changes = (1 - step_counts / median_count - deficits) / accounts["step_count"].clip(1, span)

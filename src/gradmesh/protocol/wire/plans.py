@@ -40,7 +40,7 @@ class RoundPlan:
         reference_index: The checkpoint whose model they evaluate too.
         awaited_mask: The workers for whose totals a round stays open until its deadline.
         required_mask: Those for which it stays open for the start timeout, connected or not.
-        weight_factors: The `Total.weight_factor` of each worker that repays a debt.
+        weight_factors: The `Total.weight_factor` of each worker for which it is not 1.
         checkpoints: Those to retain, by ascending index. A new one has the index of this entry or
             of its parent. The log before the second newest certified one may be discarded.
         is_final: Whether the last checkpoint is the result, and certified. Only an amendment that

@@ -42,7 +42,7 @@ class Total(Struct, frozen=True, array_like=True, omit_defaults=True):
         length: Its Euclidean norm. Like its `digest`, it is set only in a defended job.
         seconds: The time that the worker needs for `local_steps` minibatches.
         delay_seconds: The time from its model's entry to the start of the gradient.
-        weight_factor: Multiplies the gradient too, to repay a debt. The clip's limits do not rise
+        weight_factor: Multiplies the gradient too, as the plan says. The clip's limits do not rise
             with it, so an attacker gains nothing from an absence.
     """
 

@@ -47,13 +47,18 @@ _FAULT_WEIGHTS: dict[type[faults.Fault], int] = {
 
 @dataclass(frozen=True, slots=True)
 class FuzzCase:
-    """A weight test. Every fault of `scenario` that can stop a worker or a link has an end."""
+    """A weight test. Every fault of `scenario` that can stop a worker or a link has an end.
+
+    Attributes:
+        extended_rounds: The length that the operator sets after the job has finished, or 0.
+    """
 
     scenario: Scenario
     triggered_faults: tuple[TriggeredFault, ...] = ()
     empty_workers: frozenset[int] = frozenset()
     training: TrainingConfig | None = None
     has_small_limits: bool = False
+    extended_rounds: int = 0
 
     @property
     def is_steered(self) -> bool:
@@ -124,7 +129,11 @@ def create_control_case(
     amendments = list(
         zip([0.0] * len(planned) if starts is None else starts, planned, strict=False)
     )
-    scenario = dataclasses.replace(case.scenario, faults=faults.FaultPlan(), amendments=amendments)
+    # An added worker takes part as soon as possible, so that `starts` can place its first step.
+    timing = dataclasses.replace(case.scenario.timing, restart_seconds=0.0)
+    scenario = dataclasses.replace(
+        case.scenario, faults=faults.FaultPlan(), amendments=amendments, timing=timing
+    )
     if is_provisioned:
         members = list(scenario.create_membership(len(amendments)).members.values())
         scenario = dataclasses.replace(scenario, members=members, amendments=[])

@@ -28,7 +28,10 @@ def check_trial(trial: Trial) -> HistoryReport:
         trial.findings.append(Finding("termination", str(error)))
     fault_counts = Counter(index for _, index in trial.simulator.disk_faults)
     report = check_history(
-        trial.history, damaged_disks=fault_counts, unsafe_entries=trial.unsafe_entries
+        trial.history,
+        damaged_disks=fault_counts,
+        unsafe_entries=trial.unsafe_entries,
+        extension_term=trial.extension_term,
     )
     for index, count in fault_counts.items():
         if (loss_count := report.log_loss_counts[index]) > count:
@@ -53,4 +56,5 @@ def check_trial(trial: Trial) -> HistoryReport:
     stalled.update(*(f.workers for _, f in trial.injector.injections if isinstance(f, Stall)))
     check_replicas(trial.archive, trial.simulator, stalled, report)
     check_result(trial, report)
+    report.counts["extended jobs"] += trial.extension_term > 0
     return report

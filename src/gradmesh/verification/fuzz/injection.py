@@ -57,13 +57,16 @@ class FaultInjector:
 
     def __init__(self, simulator: Simulator, faults: Iterable[TriggeredFault]) -> None:
         self._simulator = simulator
-        self._waiting = list(faults)
-        self._has_rollback = any(isinstance(f.fault, DiskRollback) for f in self._waiting)
         self._rng = random.Random(simulator.scenario.seed)
         self._term = self._position = 0
         self._parents: dict[int, int] = {}
         self.injections: list[tuple[float, Fault]] = []
         self.transient_count = 0
+        self.arm_faults(faults)
+
+    def arm_faults(self, faults: Iterable[TriggeredFault]) -> None:
+        self._waiting = list(faults)
+        self._has_rollback = any(isinstance(f.fault, DiskRollback) for f in self._waiting)
         self.save_backups()
         self._schedule_faults({"start": True})
 

@@ -10,7 +10,7 @@ from gradmesh.verification.fuzz.cases import FuzzCase, create_case
 
 
 def create_steering_case(seed: int) -> FuzzCase:
-    """No change adds rounds, because the checks expect a job to have one result."""
+    """Half of the jobs are extended after their end, and then have their faults again."""
     case = create_case(seed, is_continuous=seed % 2 == 1)
     scenario, rng = case.scenario, random.Random(f"steering/{seed}")
     amendments, member = list(scenario.amendments), scenario.members[0]
@@ -25,7 +25,11 @@ def create_steering_case(seed: int) -> FuzzCase:
         amendments += [(rng.random(), Amendment(0, "finish", member)) for _ in range(2)]
     amendments.sort(key=lambda pair: pair[0])
     numbered = [(start, replace(item, version=i)) for i, (start, item) in enumerate(amendments, 1)]
-    return dataclasses.replace(case, scenario=dataclasses.replace(scenario, amendments=numbered))
+    return dataclasses.replace(
+        case,
+        scenario=dataclasses.replace(scenario, amendments=numbered),
+        extended_rounds=rng.choice((0, scenario.settings.rounds + rng.choice((1, 10, 40)))),
+    )
 
 
 def _sample_overrides(rng: random.Random, settings: ProtocolSettings) -> Overrides:

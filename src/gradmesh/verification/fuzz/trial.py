@@ -6,6 +6,7 @@ from collections import Counter
 from functools import partial
 from typing import NamedTuple
 
+from gradmesh.protocol import ROUNDS_KEY, TERMS_PER_VERSION, Amendment, Overrides
 from gradmesh.simulation.cluster import SimulationError
 from gradmesh.simulation.faults import ClockSkew
 from gradmesh.simulation.simulator import Simulator
@@ -53,6 +54,7 @@ class Trial:
     Attributes:
         finished_workers: The workers that have had the final model, even if they lost it later.
         unsafe_entries: Those that were signed while the faults exceeded the job's tolerance.
+        extension_term: The first term in which the finished job has been extended, or 0.
     """
 
     def __init__(self, case: FuzzCase) -> None:
@@ -70,6 +72,7 @@ class Trial:
         self.simulator.queue.max_event_count = factor * _MAX_EVENT_COUNT
         self.injector = FaultInjector(self.simulator, case.triggered_faults)
         self.unsafe_entries: set[EntryId] = set()
+        self.extension_term = 0
         self.findings: list[Finding] = []
         self.finished_workers: set[int] = set()
         self.entries: list[LoggedEntry] = []
@@ -82,6 +85,30 @@ class Trial:
         """Raise `SimulationError` or `EventLimitError` if the healed job does not finish."""
         with shrink_limits(is_enabled=self.case.has_small_limits):
             self._run_steps()
+            if self.case.extended_rounds:
+                self._extend_job()
+                self._run_steps()
+
+    def _extend_job(self) -> None:
+        """Start the members that have exited, until each has resumed the finished job."""
+        simulator = self.simulator
+        overrides: Overrides = {ROUNDS_KEY: self.case.extended_rounds}
+        for fault in list(simulator.schedule.injected_faults):
+            simulator.remove_fault(fault)
+        member = simulator.scenario.members[0]
+        simulator.issue_amendment(Amendment(0, "set", member, overrides=overrides))
+        self.extension_term = simulator.membership.version * TERMS_PER_VERSION
+        waiting = [simulator.workers[index] for index in simulator.membership.members]
+        while waiting:
+            for worker in waiting:
+                if worker.last_status:
+                    worker.kill(is_power_loss=False)
+                worker.apply_amendments(simulator.membership.signed_amendments)
+            waiting = [w for w in waiting if not w.node or w.is_paused or w.has_final_model()]
+            simulator.queue.run_for(simulator.scenario.timing.round_seconds)
+        self.finished_workers.clear()
+        self._changed_at = simulator.queue.now
+        self.injector.arm_faults(self.case.triggered_faults)
 
     def _run_steps(self) -> None:
         simulator = self.simulator

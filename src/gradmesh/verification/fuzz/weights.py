@@ -34,6 +34,7 @@ class _Step(NamedTuple):
 
     round_sum: RoundSum
     absent: set[int]
+    position: int
 
 
 class _Result(NamedTuple):
@@ -95,7 +96,7 @@ def _list_steps(
             expected |= (contributors := decode_indexes(header.round_sum.contributors))
             if child.plan.round > header.plan.round:
                 absent = expected & members[header.term // TERMS_PER_VERSION] - contributors
-                steps.append(_Step(header.round_sum, absent))
+                steps.append(_Step(header.round_sum, absent, header.plan.position))
                 history = [*history, steps[-1]]
         histories.append(history)
     return steps, histories[-1]
@@ -104,7 +105,7 @@ def _list_steps(
 def _compute_shares(result: _Result) -> dict[int, float]:
     """Return each member's share of the learning rate in the log."""
     debts, total = dict.fromkeys(result.trained.applied_weights, 0.0), 0.0
-    for round_sum, absent in result.model_steps:
+    for round_sum, absent, _ in result.model_steps:
         total += (share := round_sum.rate / round_sum.weight)
         for index in debts:
             debts[index] += share * ((index in absent) + 1 - round_sum.weight_factors.get(index, 1))
@@ -120,7 +121,7 @@ def _check_shares(result: _Result, report: HistoryReport) -> None:
 def _has_churn(result: _Result) -> bool:
     departed: set[int] = set()
     count = 0
-    for round_sum, absent in result.steps:
+    for round_sum, absent, _ in result.steps:
         count += 0 < len(absent - departed) <= _CHURN_FRACTION * round_sum.weight
         departed |= absent
     return count >= _CHURN_COUNT
@@ -146,9 +147,7 @@ def _check_weights(trial: Trial, result: _Result, is_repaid: bool, report: Histo
     if np.abs(_measure_weights(trial, result) - 1).max(initial=0) <= _WEIGHT_TOLERANCE:
         report.counts["results within 2%"] += 1
         return
-    rounds = trial.case.scenario.settings.rounds
-    pairs = zip(result.membership.amendments, result.amendment_positions, strict=True)
-    starts = [position / rounds for amendment, position in pairs if amendment.action != "waive"]
+    starts = _list_amendment_starts(result, trial.case.scenario.settings.rounds)
     # After a repair, the first step of the model can have the added workers.
     is_restarted = bool(result.membership.list_added_workers()) and not result.trained.added_workers
     control = Trial(create_control_case(trial.case, starts, is_provisioned=is_restarted))
@@ -185,6 +184,22 @@ def _check_weights(trial: Trial, result: _Result, is_repaid: bool, report: Histo
         report.add_finding("weights", f"{message} faults; workers {indexes} have {weights * count}")
 
 
+def _list_amendment_starts(result: _Result, rounds: int) -> list[float]:
+    """Return the progress at which each changes the steps. An addition does so with a gradient."""
+    positions = [0]
+    pairs = zip(result.membership.amendments, result.amendment_positions, strict=True)
+    for amendment, position in pairs:
+        if amendment.action == "add" and amendment.member.index in result.trained.added_workers:
+            position = next(
+                step.position
+                for step in result.model_steps
+                if amendment.member.index in decode_indexes(step.round_sum.contributors)
+            )
+        if amendment.action != "waive":
+            positions.append(max(position, positions[-1]))
+    return [position / rounds for position in positions[1:]]
+
+
 def _measure_spread(weights: FloatVector) -> float:
     return float(np.abs(weights - weights.mean()).max() / max(abs(weights.mean()), 1e-30))
 
@@ -206,8 +221,8 @@ def _check_repairs(trial: Trial, result: _Result, report: HistoryReport) -> bool
     departure_count = sum(bool(later - earlier) for earlier, later in pairwise([set(), *absences]))
     limit = sum(map(bool, absences)) + departure_count * max(_MIN_RECOVERY_ROUNDS, rounds // 2)
     # A small job prefers a restore, which is exact, to a shorter extension.
-    if departure_count and min(sizes) < MEMBERS_PER_ATTACKER:
-        limit = 2 * rounds
+    if min(sizes) < MEMBERS_PER_ATTACKER:
+        limit += sum(map(bool, absences))
     if added_rounds > min(2 * rounds, limit):
         message = f"repairs added {added_rounds} rounds, but the absences allow only {limit}"
         report.add_finding("repair_length", message)

@@ -29,6 +29,7 @@ def check_history(
     attackers: Iterable[int] = (),
     unsafe_entries: Iterable[EntryId] = (),
     expect_final: bool = False,
+    extension_term: int = 0,
 ) -> HistoryReport:
     """Check every start of every worker, from empty disks on.
 
@@ -41,6 +42,8 @@ def check_history(
             fork at one of them may discard committed entries, or end the job a second time. Only
             after one may a worker with a damaged disk publish a lower round than before.
         expect_final: Whether the job ran to its end.
+        extension_term: The first term after an extension of the finished job, which has another
+            result from then on.
     """
     events = (
         history.events if isinstance(history, History) else read_histories(history, _decode_event)
@@ -57,5 +60,5 @@ def check_history(
     check_conservation(evidence, report)
     check_entries(evidence, damaged, report)
     check_published_rounds(evidence, report)
-    check_result(evidence, report, expect_final=expect_final)
+    check_result(evidence, report, extension_term, expect_final=expect_final)
     return report

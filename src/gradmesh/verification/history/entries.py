@@ -42,12 +42,16 @@ def check_published_rounds(evidence: Evidence, report: HistoryReport) -> None:
             report.add_finding("round_durability", message)
 
 
-def check_result(evidence: Evidence, report: HistoryReport, *, expect_final: bool) -> None:
+def check_result(
+    evidence: Evidence, report: HistoryReport, extension_term: int, *, expect_final: bool
+) -> None:
     """In an unfinished job, the newest entry stands in for the final one."""
     report.counts["finished workers"] = len(set().union(*evidence.finals.values()))
     if expect_final and not evidence.finals:
         report.add_finding("final_agreement", "no worker has synced a final model")
     for first, second in combinations(evidence.finals, 2):
+        if (first[0] < extension_term) != (second[0] < extension_term):
+            continue
         if evidence.entries[first].header.result != evidence.entries[second].header.result:
             groups = " and ".join(str(sorted(evidence.finals[item])) for item in (first, second))
             message = f"workers {groups} have different final models"
