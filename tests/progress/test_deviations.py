@@ -104,6 +104,12 @@ def test_under_steady_churn_each_step_has_the_jobs_label_rate_without_a_hotspot(
     assert np.sort(errors)[-3] < 0.06 and factors.max() <= 2
 
 
+def test_under_steady_churn_a_jobs_only_hotspot_repays_its_debt():
+    log = JobLog(30, label_rates=[0.25] + [0.02] * 29)
+    assert 0 not in run_under_churn(log, {0: range(100, 200)})
+    assert log.compute_shares()[0] >= 0.99 and log.ledger.extension_rounds <= 10
+
+
 def test_workers_with_similar_label_rates_get_no_weight_factor_for_others():
     log = JobLog(30, label_rates=np.linspace(0.018, 0.022, 30).tolist())
     run_under_churn(log, {})

@@ -170,9 +170,9 @@ def compute_memory(settings: ProtocolSettings) -> float:
 
 def compute_decay(time_constant_count: _Values) -> _Values:
     """Return at least `exp(-time_constant_count)`, with portable bits and no subnormal number."""
-    decay = 1 / (1 + time_constant_count / 1024)
+    decay: _Values = 1024 / (1024 + np.minimum(time_constant_count, 32))
     for _ in range(10):
-        decay = decay * decay * (decay > 1e-20)
+        decay *= decay
     return decay
 
 

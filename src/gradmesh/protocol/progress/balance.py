@@ -22,19 +22,25 @@ _MIN_RATE_DIFFERENCE = 0.5
 def balance_factors(
     factors: dict[int, float], workers: Table, is_live: Flags, is_present: Flags
 ) -> dict[int, float]:
-    """Return `factors`, multiplied by the smallest corrections that restore the label rate."""
+    """Add the smallest corrections to `factors` that restore the label rate.
+
+    A repayment gets none. That of a job's only hotspot would be cancelled, and never end.
+    """
     weights = workers["objective_weight"] * (is_live & workers["is_expected"] & workers["has_rate"])
     rates, planned = workers["positive_rate"], np.ones(len(workers))
     planned[list(factors)] = list(factors.values())
     step_weights = weights * planned * is_present
-    if not (step_weights * rates).any():
+    free_weights = step_weights * (planned == 1)
+    if not (free_weights * rates).any():
         return factors
     job_rate, job_variance = _compute_moments(rates, weights)
-    step_rate, step_variance = _compute_moments(rates, step_weights)
+    free_rate, free_variance = _compute_moments(rates, free_weights)
+    excess = math.fsum((step_weights * (rates - job_rate)).tolist())
+    excess /= math.fsum(free_weights.tolist())
     min_difference = _MIN_RATE_DIFFERENCE * job_rate
-    variance = max(step_variance, job_variance / 2, min_difference * min_difference)
-    corrections = (job_rate - step_rate) / variance * (rates - step_rate) * (step_weights > 0)
-    planned *= 1 + _CORRECTION_UNIT * np.rint(corrections / _CORRECTION_UNIT)
+    variance = max(free_variance, job_variance / 2, min_difference * min_difference)
+    corrections = excess / variance * (free_rate - rates) * (free_weights > 0)
+    planned += _CORRECTION_UNIT * np.rint(corrections / _CORRECTION_UNIT)
     indexes = np.flatnonzero(planned != 1)
     values = planned[indexes].clip(MIN_WEIGHT_FACTOR, _MAX_FACTOR)
     return dict(zip(indexes.tolist(), values.tolist(), strict=True))

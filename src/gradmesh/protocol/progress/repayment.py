@@ -67,8 +67,7 @@ class RepaymentPlanner:
             return {}
         if not (step_share := compute_factor(settings, model.position) * self.unit_share):
             return {}
-        shares = model.share - model.accounts["initial_share"]
-        debts = (model.accounts["debt"] - _NEGLIGIBLE_DEBT * shares) * self._workers["is_member"]
+        debts = self._compute_due_debts()
         indexes = np.flatnonzero(debts >= _SURPLUS_UNIT * step_share)
         if not len(indexes):
             return {}
@@ -90,7 +89,7 @@ class RepaymentPlanner:
         factor_sum = sum_last_factors(self._settings, step_count)
         deviations, shares = self._forecast_deviations(factor_sum)
         debts, repaid_shares = self._model.accounts["debt"], np.zeros(len(deviations))
-        if not (repayment_sum and len(indexes := np.flatnonzero(debts > 0))):
+        if not (repayment_sum and len(indexes := np.flatnonzero(self._compute_due_debts() > 0))):
             return repaid_shares, deviations / shares
         # The surpluses also enlarge the weight by which the sum is divided.
         shifts = _MAX_SURPLUS * self._workers["objective_weight"] / self._weight
@@ -98,20 +97,31 @@ class RepaymentPlanner:
         speeds = self.unit_share / (1 + shifts[indexes].clip(math.fsum(shifts[is_large])))
         options = _REPAID_FRACTIONS * debts[indexes].clip(max=_MAX_SURPLUS * repayment_sum * speeds)
         deviations /= shares
-        repaid_shares[indexes], deviations[indexes] = self._select_repayments(
-            indexes, options, speeds[:, None], factor_sum
-        )
+        # Most debtors need no comparison, because their whole repayment is within the tolerance.
+        for count in (1, len(options)):
+            repaid_shares[indexes], deviations[indexes], errors = self._select_repayments(
+                indexes, options[:count], speeds[:, None], factor_sum
+            )
+            if not (is_open := errors > TARGET_TOLERANCE).any():
+                break
+            indexes, options, speeds = indexes[is_open], options[:, is_open], speeds[is_open]
         return repaid_shares, deviations
 
+    def _compute_due_debts(self) -> NDArray[np.float64]:
+        accounts = self._model.accounts
+        excused = _NEGLIGIBLE_DEBT * (self._model.share - accounts["initial_share"])
+        debts: NDArray[np.float64] = (accounts["debt"] - excused) * self._workers["is_member"]
+        return debts
+
     def _forecast_deviations(
-        self, factor_sum: float
+        self, factor_sum: float, indexes: NDArray[np.intp] | slice = slice(None)
     ) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
         """Return `ModelProgress.get_deviations` after complete steps without a surplus."""
         deviations, shares = self._model.get_deviations()
         speeds = self._model.compute_memory_speeds()
         decays = compute_decay(factor_sum * speeds)
         shares = shares * decays + self.unit_share * (1 - decays) / speeds
-        return deviations * decays, np.where(shares > 0, shares, 1.0)
+        return deviations[indexes] * decays, np.where(shares > 0, shares, 1.0)
 
     def _select_repayments(
         self,
@@ -119,25 +129,25 @@ class RepaymentPlanner:
         options: NDArray[np.float64],
         unit_shares: NDArray[np.float64] | float,
         factor_sum: float,
-    ) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
-        """Return each worker's best repayment, and its deviations after `factor_sum` with that.
+    ) -> tuple[NDArray[np.float64], NDArray[np.float64], NDArray[np.float64]]:
+        """Return each worker's best repayment, and its deviations and error after `factor_sum`.
 
         Args:
             options: The shares to compare. Their rows descend, and each worker has a column.
             unit_shares: `unit_share` during the repayment.
         """
         model, speeds = self._model, self._model.compute_memory_speeds()
-        deviations, shares = self._forecast_deviations(factor_sum)
+        deviations, shares = self._forecast_deviations(factor_sum, indexes)
         surplus_shares = _MAX_SURPLUS * unit_shares
         later_sums = (factor_sum - options[..., None] / surplus_shares).clip(0)
         decays = compute_decay(later_sums * speeds) - compute_decay(factor_sum * speeds)
-        fractions = (deviations[indexes] - surplus_shares * decays / speeds) / shares
+        fractions = (deviations - surplus_shares * decays / speeds) / shares
         total_shares = model.share - model.accounts["initial_share"][indexes]
         total_shares += factor_sum * self.unit_share
         debts = (model.accounts["debt"][indexes] - options) / total_shares
         errors = np.maximum(debts, (np.abs(fractions) * self._memory_weights).max(axis=2))
         best = errors.clip(TARGET_TOLERANCE).argmin(axis=0), np.arange(len(indexes))
-        return options[best], fractions[best]
+        return options[best], fractions[best], errors[best]
 
     def _sum_factors(self, start: int, end: int) -> float:
         """Return the sum of the schedule's factors between two positions."""
