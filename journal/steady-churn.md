@@ -30,9 +30,25 @@ So each half serves one goal, and the balance needs factors below 1. Its price i
 **A mean of the last models** would give every model a known, long memory. Over the last 30% or 50% of the job it removed both wrong results of 64 runs. But it cost an MLP on mixed shards up to 7.1% without any fault, so it was not built.
 
 **The short extension for debts under churn,** of up to 5% of the rounds, turned out to cause wrong results itself. On an MLP that overfits, four orders of the rows had 2.4% to 5.5% more loss with it, and 1.1% to 2.0% without.
-It saved 1% of the names. Under lasting churn it is now made only if the operator sets `max_repair_ratio`.
+It saved about 1% of the workers from being named. Under lasting churn it is now made only if the operator sets `max_repair_ratio`.
 
-RESULTS
+## Results
+
+With the product's ledger. The first set has 30 workers with hotspots, and no choice above was made on it. The second has 30 or 100 workers of all kinds, and preceded the fix below.
+
+| Runs | Rules | Wrong | Worst | Named | Runs in which any returned worker is worse | Goodput |
+|---|---|---|---|---|---|---|
+| 100 | Before | 7 | 5.4% | 19% | 16 | 0.97 |
+| | Now | 0 | | 11% | 5 | 0.98 |
+| 64 | Before | 2 | 2.8% | 15% | 7 | 0.97 |
+| | Now | 2 | 3.3% | 7% | 5 | 0.99 |
+
+The first set showed one bug, with which it had one wrong run: the balance cancelled the repayment of a job's only hotspot, whose debt then cost a repair of 131 of 300 rounds. A repaying worker now gets no correction.
+
+**On real processes,** one job of 30 workers and 1,200 rounds with an MLP had 29 kills, and 4.2% of the workers down on average. It repeated no round, and took 1.11 times the fault-free time.
+No returned worker had over 0.1% more loss. It named three that had returned, beside the two that were down. Its shards had no hotspot, so it did not test the balance.
+
+**Cost.** The ledger of 900 workers grows from 2.7 to 3.5 MB. An entry that reviews a repair in the last third of such a job takes about 20 ms instead of 3.
 
 ## One signed account
 

@@ -32,6 +32,19 @@ The regressions had two patterns:
 | The audit of an unfinished job with an absence | `incomplete`, with exact sums, instead of `passed` | [One verdict](one-verdict.md) |
 | An address change beside a stale worker | It compares the log's round and count of totals, instead of the position | A repair now lowers the position there |
 
+### A review of these checks
+
+It was made with the [second rules for churn](steady-churn.md), and not by the checks' author.
+
+| Check | Verdict |
+|---|---|
+| The length of repairs | Too loose. The fuzzer now allows a small job twice the steps that lacked a member, and a recovery for each departure. Thirty kills may add twice those steps. The defended job of `test_repayment.py` needs 96 rounds for 54 such steps, so its bound of the job's length stays. The test of random absences keeps twice the rounds, which is the only bound with early stopping |
+| The fuzzer's named workers | Kept. The names under churn are true for some memory. The excuse for short jobs covers an open bug, and was not widened for a further such seed, which is an expected failure |
+| The fuzzer's weights | Kept. Its fault-free job started added workers up to 42 rounds late, which failed a right result. It now has the same first step, and in that case the same model |
+| Churn | The goodput must be 0.95 again, on all ten seeds together. A named worker's share may stay below 0.98: in 20 jobs, 0 to 7 returned workers had too few steps left to repay |
+| The audit of an unfinished job | Right. `passed` beside a missing worker would be a wrong report |
+| An address change beside a stale worker | As strict. A lost round would lower the count of totals |
+
 The test of the push-pull equations requires a step that lacks a worker. Its kill of 0.2 s no longer gave one, so it has a second, longer kill, with the same assertions.
 
 `guarantees.md` now refers to the known issues for its exceptions. That removes a contradiction, and fixes none of them.

@@ -44,7 +44,7 @@ def test_restarted_workers_of_a_defended_job_end_with_their_shares():
     np.testing.assert_allclose(list(audit.applied_weights.values()), shares, atol=0.005)
     assert audit.verdict == "passed" and not audit.clipped_workers
     ledger = get_final_state(simulator).ledger
-    assert ledger.extension_rounds <= ledger.incomplete_step_count
+    assert ledger.extension_rounds < ROUND_COUNT
 
 
 def test_an_extension_beside_a_dead_worker_gives_a_returned_one_its_share():
