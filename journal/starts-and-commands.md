@@ -9,8 +9,7 @@
 | 0.6.0 | 9.5 to 10.2 | 15.1 to 16.8 | 23.4 to 28.6 | 1.0 to 1.9 |
 | Before, beside 0.6.0 | 9.8 to 10.4 | 14.8 to 15.5 | 23.8 to 25.0 | 1.1 to 2.3 |
 | Before, beside the next row | 10.1 to 10.5 | 15.8 to 18.3 | 25.5 to 30.9 | 1.3 to 2.4 |
-| With the first two changes below | 6.5 to 7.4 | 11.6 to 13.6 | 20.8 to 26.7 | 0.9 to 2.2 |
-FINAL_ROW
+| With the changes below, except the last | 6.5 to 7.4 | 11.6 to 13.6 | 20.8 to 26.7 | 0.9 to 2.2 |
 
 So the checks that were added since 0.6.0 had cost nothing.
 
@@ -19,7 +18,7 @@ So the checks that were added since 0.6.0 had cost nothing.
 | One thread writes all kits, and 32 then sync them. Before, 32 threads replaced each file atomically, with 9,000 syncs and a contended GIL | 7.0 to 9.3 s became 2.4 to 3.0, on a busy disk |
 | The search of a shard's ancestors for a table builds no `Path` | It had been 0.9 of the launcher's 5.8 s of CPU. Not timed afterwards |
 | PyArrow imports pandas at its first use, if that is installed, and so did the child that reads each shard: 400 ms instead of 12. Those children and the commands now block that import until a factory runs | With pandas, forking 125 workers on four cores took 4 s instead of 12. The machine of the table has none |
-| TLS sends no chain, as in [the queries' entry](queries-of-many-workers.md) | A quarter of the handshakes, which were a third of the election |
+| TLS sends no chain, as in [the queries' entry](queries-of-many-workers.md) | A quarter of each handshake, and those were a third of the election. Not timed with 1,000 |
 
 `sys.modules["pandas"] = None` failed, because Cython's import returns that None. Hard links for the 1,000 manifests saved a further 0.6 s, but would share one owner and mode among all kits.
 
@@ -29,8 +28,8 @@ The forks are serial, at 5 ms each, but already keep over half of the cores busy
 On 48 real machines, the last of 900 processes started after 12.3 s, and the first entry followed at 19.4 s. The leader of term 1 had started after its own election, and so could not lead.
 Large models delay their election until no request arrives. With a small one, that gave 150 simulated workers 2.7 times the traffic and no earlier entry, in one seed, so I left it.
 
-**The stall of 128 s is not explained.** STALL_COUNT starts of 1,000 processes did not show it. Nor did 120 simulated starts of 48 or 96 workers with random pauses of up to several seconds, of which the slowest took 11 s.
-The benchmark now prints the wait reasons and the start timeouts of each run, which name the missing worker.
+**The stall of 128 s is not explained.** Twelve starts of 1,000 processes did not show it. Nor did 120 simulated starts of 48 or 96 workers with random pauses of up to several seconds, of which the slowest took 11 s.
+The benchmark now prints the wait reasons and the start timeouts of each run, and a timeout's event names the missing workers.
 
 ## The commands
 
