@@ -64,15 +64,17 @@ def test_a_key_that_is_new_since_provisioning_gets_nobody_clipped(tmp_path, monk
 def test_heavy_tailed_weights_keep_the_predicted_rate(tmp_path):
     generator, tables = np.random.default_rng(1), []
     for index in range(20):
-        labels = generator.random(30_000) < 0.02
-        weights = generator.lognormal(0, 2.5, len(labels))
+        labels = generator.random(60_000) < 0.01
+        weights = generator.lognormal(0, 2, len(labels))
+        if index < 2:
+            weights[labels.argmax()] = 0.03 * weights.sum()
         columns = {name: generator.normal(0.7 * labels) for name in "abcd"}
         tables.append(pa.table(columns | {"label": labels, "weight": weights / weights.mean()}))
         pq.write_table(tables[-1], tmp_path / f"shard-{index}.parquet")
     pq.write_table(pa.concat_tables(tables), tmp_path / "holdout.parquet")
     (path := tmp_path / "job.toml").write_text(
         '[data]\nshards = "shard-*"\nholdout = "holdout.parquet"\nweight_column = "weight"\n'
-        "[training]\nrounds = 100\n"
+        "[training]\nrounds = 120\nlocal_steps = 1\nbatch_size = 512\nearly_stopping = false\n"
     )
     defended = job_simulation.simulate_job(path).metrics
     path.write_text(f"{path.read_text()}[influence]\nenabled = false\n")
