@@ -17,7 +17,7 @@ The regressions had two patterns:
 | One diverged worker ends the others | Its faulty worker has a factory that computes other scores, and is now refused at its start | The same script with a file in a wrong unit, and one whose gradient alone is non-finite. Both pass |
 | Checkpoints queue on a slow disk | At its default size, the checkpoints of a busy machine need less than the disk's rate, so its set-up fails | The same script with a slower disk, which passes |
 | An S3 key with two slashes | It accepts a rejection of the key, but requires `status` to exit with 0 beside it | The same script without that requirement, which passes |
-| An added worker validates on trained rows | It reports 4 of 3,185 rows. It logs every row that the factory scores, and the [probe](factory-probe.md) now scores synthetic rows whose first input it takes for the numbers 0 to 3 | None yet. The four rows are exactly those numbers |
+| An added worker validates on trained rows | It reports 4 of 3,185 rows. It logs every row that the factory scores, and the [probe](factory-probe.md) now scores synthetic rows whose first input it takes for the numbers 0 to 3 | The same script without the batches whose first input has fractions. An independent check ran it with and without identifiers: those were the first two batches, of 64 probe rows each, and none of the 3,178 and 3,277 real validation rows had been trained on. The claim holds |
 | A deployment of 0.3.0 starts with a quorum | That start has the same files as one with two restored backups, which lost rounds | [It waits, or needs a waiver](backup-before-a-gossip-upgrade.md) |
 | Waived workers return out of reach | It requires rounds that only unreachable workers have | [None is possible](waived-workers-that-return.md) |
 
