@@ -140,7 +140,8 @@ class RandomJob:
             return self._compute_losses(model), config.rounds, []
         has_owners = rule == "built-in"
         factors = sample_schedule_factors(config) if has_owners else ()
-        log = JobLog(self.worker_count, config.rounds, rate_factors=factors)
+        rates = self.labels[:, : self.row_count].mean(axis=1).tolist()
+        log = JobLog(self.worker_count, config.rounds, rates, rate_factors=factors)
         states = {}
         while (plan := log.plan).needs_gradients:
             absent, index = np.flatnonzero(~trace[plan.round]).tolist(), log.head.index
