@@ -65,12 +65,14 @@ The largest error of an unnamed worker over all memories, after one absence in 8
 The last column was built first, and then removed. After an absence of about 27% without a restore, it lowered the goodput of 24 jobs from 0.78 to 0.60. One job was wrong with either rule: at 2.1% before, and at 4.5% with the longer training.
 With `sgd`, for which it was meant, it took 60 runs from one wrong result, at 2.1%, to none, and their goodput from 0.79 to 0.71. It also named returned workers in three tests, and added up to 766 rounds to a job of 400 with early stopping.
 
-A continuous job has no repair to pay for, so there the long memories do name a worker, at a quarter. After an absence of half of a job's rounds, one of nine `sgd` jobs still had 2.6% more loss long after the name had ended, and none of nine with the default optimizer.
+A continuous job has no repair to pay for, so there the long memories do name a worker. After an absence of half of a job's rounds, one of nine `sgd` jobs still had 2.6% more loss long after the name had ended, and none of nine with the default optimizer.
+That worker lacked 21% of its share, so a tenth of the deviation counts. A quarter was tried first, and named a worker of a converged model that had missed 21 of 250 steps.
 A repayment would instead double a worker's weight in the exports for as long as it was absent, in models that have forgotten the absence.
 
 ## What stays open
 
 - The workers that are absent at the end cannot be offset where they differ in more than their label rates. No rule on weights can supply a gradient that nobody present has.
+- A continuous job can lack a fifth of an unnamed worker in a model that forgets nothing. It was about half.
 - Without a restore, a model with a long memory can overweight a returned worker.
 - A log of 0.4.0 does not say when an absence was, so no repayment is right for every memory. A converted debt counts as evenly spread, and both tests of that bug still fail.
 - A job of under 80 rounds that cannot restore has no steps for a repayment and its settling, even within twice its rounds if it has under 40. Its names are true. Fuzzer seed 9600194 (`--recovery`) is such a job.

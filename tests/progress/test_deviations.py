@@ -50,7 +50,7 @@ def test_an_unnamed_worker_of_a_continuous_job_has_most_of_its_weight_at_every_m
     assert log.summarize_weights().applied_weights[1] > 0.5
     while log.summarize_weights().missing_workers:
         log.append_rounds(20, rate=1.0)
-    assert compute_max_deviation(log, 1) < 0.09
+    assert compute_max_deviation(log, 1) < 0.22
 
 
 @pytest.mark.parametrize("clip_factor", [0.1, 0.5, 0.55])

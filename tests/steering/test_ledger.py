@@ -116,18 +116,18 @@ def test_a_debt_from_a_higher_rate_is_repaid_or_named():
 
 @pytest.mark.parametrize("worker_count", [3, 40])
 @pytest.mark.parametrize("absent_count", [300, 500])
-def test_a_continuous_worker_is_named_until_it_has_nearly_its_share_of_all_steps(
-    worker_count, absent_count
-):
+def test_a_continuous_worker_is_named_for_longer_than_it_was_absent(worker_count, absent_count):
     log = create_continuous_log(worker_count)
     log.append_rounds(1000)
     log.append_rounds(absent_count, absent=[1])
     assert log.summarize_weights().applied_weights[1] < 0.01
-    log.append_rounds(3 * absent_count)
+    log.append_rounds(absent_count)
+    assert log.summarize_weights().missing_workers == (1,)
     while log.summarize_weights().missing_workers == (1,):
         log.append_rounds(50)
     assert not log.summarize_weights().missing_workers
-    assert 0.92 <= log.compute_shares()[1] < 0.925 and log.plan.round == log.plan.position
+    assert log.compute_shares()[1] > 0.799
+    assert log.plan.round == log.plan.position < 1000 + 5 * absent_count
     assert not log.plan.weight_factors and not log.events
 
 
@@ -150,8 +150,8 @@ def test_the_weight_in_a_continuous_model_is_that_in_its_average_until_the_resul
     log.append_rounds(80)
     expected = (1 - (1 - 0.98**40) * 0.98**80) ** 4
     assert log.summarize_weights().applied_weights[1] == pytest.approx(expected)
-    log.append_amendment("set", overrides={ROUNDS: 1400})
-    assert log.finish_job().missing_workers == ()
+    log.append_amendment("set", overrides={ROUNDS: 1130})
+    assert finish_job(log).missing_workers == ()
 
 
 def test_a_finish_names_a_worker_that_has_just_returned_and_repeats_no_round():
@@ -169,7 +169,7 @@ def test_a_successor_takes_over_the_missed_steps_of_a_continuous_worker():
     log.append_rounds(300, absent=[5])
     log.append_amendment("remove", 5)
     log.append_amendment("add", 6, predecessor_index=5)
-    log.append_rounds(3500)
+    log.append_rounds(1000)
     assert log.summarize_weights().missing_workers == (6,)
     log.append_rounds(600)
     assert log.summarize_weights().missing_workers == ()

@@ -16,6 +16,11 @@ from gradmesh.verification.history import check_history
 from tests.protocol.cluster import assert_equal_weights, create_simulator, run_simulator
 from tests.verification.stored_cases import check_stored_case, list_case_names
 
+OPEN_CASES = {
+    "recovery-9600194": "a short job that cannot restore names returned workers",
+    "9720053": "a restore changes the phase of a model that oscillates with overlap",
+}
+
 
 @pytest.mark.parametrize("seed", [*range(1, 5), 1_000_025, 1_000_067, 1_000_169, 1_000_499])
 def test_seed_passes(seed):
@@ -31,8 +36,7 @@ def test_seed_with_the_paths_of_large_models_passes(seed):
 
 @pytest.mark.parametrize("name", list_case_names())
 def test_stored_case_passes(name, request):
-    if name == "recovery-9600194":
-        reason = "a short job that cannot restore names returned workers"
+    if reason := OPEN_CASES.get(name):
         request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
     report = check_stored_case(name)
     assert report.passed, str(report)

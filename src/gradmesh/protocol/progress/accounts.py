@@ -30,8 +30,7 @@ TARGET_TOLERANCE = WEIGHT_TOLERANCE / 2
 RECENT_DISCOUNT = 0.1
 # In an outage, more than this fraction of the objective's weight leaves together.
 OUTAGE_FRACTION = 0.1
-# This part of a deviation still bounds the loss of a hotspot. It counts in a continuous job, and in
-# one that has had churn, while it lacks a member.
+# This part of a deviation counts in a job that has had churn, while it lacks a member.
 LOSS_DEVIATION_FACTOR = 0.25
 # A memory is long if it exceeds this part of the job at the peak learning rate.
 _MEMORY_FRACTION = 0.01

@@ -3,11 +3,7 @@
 from msgspec.structs import replace
 
 from gradmesh.protocol.consensus.members import Amendment, Membership
-from gradmesh.protocol.progress.accounts import (
-    LOSS_DEVIATION_FACTOR,
-    ModelProgress,
-    discount_values,
-)
+from gradmesh.protocol.progress.accounts import ModelProgress, discount_values
 from gradmesh.protocol.progress.ledger import Ledger
 from gradmesh.protocol.progress.participation import Participation
 from gradmesh.protocol.wire.entries import RoundSum
@@ -16,6 +12,8 @@ from gradmesh.protocol.wire.settings import Overrides, ProtocolSettings
 ROUNDS_KEY = "training.rounds"
 # The average of a young job must not retain its untrained models.
 _MAX_SPAN_FRACTION = 0.25
+# At a long memory, a worker's loss has risen by 2% only with ten times that deviation.
+_DEBT_DEVIATION_FACTOR = 0.1
 # Keys with these prefixes change no step.
 _NEUTRAL_KEY_PREFIXES = ("network.", "training.max_repair_ratio")
 
@@ -77,7 +75,7 @@ def cancel_debts(
         # The rules of version 4 counted such a job's debts in another unit.
         accounts["deviations"] = parts.is_absent[:, None] * (model.share - previous.share)
     deviations = replace(model, account_bytes=accounts.tobytes()).compute_relative_deviations()
-    accounts["debt"] = LOSS_DEVIATION_FACTOR * model.share * deviations.max(axis=1)
+    accounts["debt"] = _DEBT_DEVIATION_FACTOR * model.share * deviations.max(axis=1)
     accounts["missed_rate"] = accounts["initial_share"] = 0
     discount = 1 / compute_average_span(settings.decay_rounds, model.step_count)
     discount_values(accounts["average_deficit"], discount)
