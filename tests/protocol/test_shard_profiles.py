@@ -59,3 +59,12 @@ def test_added_updated_and_removed_members_change_the_rate_of_the_job():
     assert profile.positive_rate == pytest.approx(0.01)
     deviations = {index: shard.label_deviation for index, shard in profile.shards.items()}
     assert deviations == pytest.approx({0: -0.001, 2: -0.009, 3: 0.01, 4: 0})
+
+
+def test_hotspots_that_together_have_most_positives_are_not_narrowed():
+    members = [
+        Member(index, "a", label_deviation=RATE * (8.1 if index < 2 else -0.9))
+        for index in range(20)
+    ]
+    shard = compute_job_profile(create_membership(members), RATE).shards[0]
+    assert shard.narrowed_fraction == shard.capped_fraction

@@ -25,7 +25,7 @@ _MAX_GRADIENT_SCALE = 0.4
 # a deviation only up to the second value.
 _MAX_ORTHOGONAL_DEVIATION, _MAX_SCALED_DEVIATION = 0.6, 0.45
 # While the loss has risen, the sum that the shards ask for is lower by the first value, but at
-# least the second. So a hotspot that has most of the job's positives keeps the ceiling.
+# least the second. So hotspots that together have most of the job's positives keep theirs.
 _NARROWING, _MIN_NARROWED_DEVIATION = 0.3, 0.15
 # A shard is likely to be clipped if its statistics exceed a ceiling by this factor.
 _CAPPED_FACTOR = 2
@@ -109,7 +109,9 @@ def compute_job_profile(membership: Membership, provisioned_rate: float) -> JobP
     max_scaled = _find_cap(lengths.values(), count, _MAX_SCALED_DEVIATION * max(other_labels, 0))
     capped = {i: max(abs(deviations[i]), min(length, max_scaled)) for i, length in lengths.items()}
     max_length = _find_cap(capped.values(), count, _MAX_ORTHOGONAL_DEVIATION * max(other_labels, 0))
-    narrowed_sum = math.fsum(heapq.nlargest(count, capped.values())) - _NARROWING * other_labels
+    total_surplus = math.fsum(max(deviations[index], 0) for index in known)
+    narrowed_sum = max(math.fsum(heapq.nlargest(count, capped.values())), total_surplus)
+    narrowed_sum -= _NARROWING * other_labels
     capped = {index: min(length, max_length) for index, length in capped.items()}
     narrowed_sum = max(narrowed_sum, _MIN_NARROWED_DEVIATION * other_labels, 0)
     narrowed = _find_cap(capped.values(), count, narrowed_sum)
