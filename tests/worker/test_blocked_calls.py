@@ -40,6 +40,7 @@ recorder.write_atomically = block_on_request(recorder.write_atomically)
 """
 THREAD_RECORDING_SOURCE = """
 import threading
+from gradmesh.monitoring import recorder
 from gradmesh.worker import driver
 
 def run_computation(_, action):
@@ -50,6 +51,12 @@ def run_computation(_, action):
             print(name, file=file)
     return action.run()
 
+def write_history(*_):
+    if threading.current_thread() is threading.main_thread():
+        with open("inline_calls", "a") as file:
+            print("history", file=file)
+
+recorder._WRITE_INTERVAL_SECONDS, recorder.write_atomically = 0.01, write_history
 driver._MAX_INLINE_SECONDS = 60.0
 driver.WorkerDriver.run_computation = run_computation
 """

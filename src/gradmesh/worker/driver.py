@@ -54,7 +54,8 @@ class WorkerDriver(EndpointDriver):
         if has_large_vectors := self._node.roles.inbox.context.has_large_vectors:
             components.exit_stack.enter_context(shorten_switch_interval())
         for name in get_args(QueueName):
-            self._create_executor(name, -1.0 if has_large_vectors else _MAX_INLINE_SECONDS)
+            may_inline = name not in DISK_QUEUES and not has_large_vectors
+            self._create_executor(name, _MAX_INLINE_SECONDS if may_inline else -1.0)
         for name in ("learner", "files") if has_large_vectors else ():
             self._executors[name].lower_priority()
         self._queues: dict[QueueName, deque[Compute[Any]]] = {
