@@ -1,6 +1,6 @@
 # A round trip of 0.6 s costs a worker most of its steps
 
-An independent test of the core gave one of 20 workers a round trip of 0.6 s, with vectors of 160 kB. Its true share was 0.44, and it was named. This is still open.
+An independent test of the core gave one of 20 workers a round trip of 0.6 s, with vectors of 160 kB. Its true share was 0.44, and it was named.
 
 A trace on real processes showed three causes:
 
@@ -17,5 +17,18 @@ Only the third is fixed, because it slows every catch-up: `test_no_batch_overlap
 | Without overlapping batches | 0.09 |
 | And with rounds of up to 0.8 s, not 0.4, for a worker without a usable total | 0.64 |
 
-The last would double what one hostile worker can cost the job, and still not suffice. A fix needs several entries and pushes in transit, and a link timeout that follows
-the measured round trip. `test_no_step_omits_a_worker_whose_round_trip_is_half_of_the_liveness_timeout` is the expected failure.
+The last would double what one hostile worker can cost the job, and still not suffice.
+
+**Fix of the first cause.** New entries now follow a pending batch at once, as long as both together would fit into one batch, and a second push may follow an unacknowledged one.
+Neither applies to a large model, whose transfers take longer than a round trip. The table has the omitted steps among the first 70, in the simulator. A vector's time stands in for TCP's slow start.
+
+| Round trip | A vector | Before | Further entries | And two pushes |
+|---|---|---|---|---|
+| 0.6 s | 0.15 s | 6 | 0 | 0 |
+| 0.6 s | 0.25 s | 53 | 61 | 0 |
+| 0.6 s | 0.3 s | 59 | 62 | 1 |
+| 0.8 s | 0.15 s | 42 | 3 | 0 |
+| 0.9 s | 0.1 s | 28 | 5 | 0 |
+| 1.0 s | 0 | 14 | 4 | 5 |
+
+The second cause remains: a round trip of 1 s equals the link timeout. The test is `test_no_step_omits_a_worker_whose_round_trip_is_up_to_half_of_the_liveness_timeout`.

@@ -6,7 +6,7 @@ import pytest
 from msgspec import msgpack
 
 from gradmesh.protocol.consensus.log import LogItem, ReplicatedLog
-from gradmesh.protocol.overlay.replication import Replicator
+from gradmesh.protocol.overlay.replication import Replicator, _Batch
 from gradmesh.protocol.wire.entries import CheckpointId, Entry, EntryId, Header, SignedHeader
 from gradmesh.protocol.wire.messages import CheckpointOffer
 
@@ -41,7 +41,7 @@ def test_no_batch_overlaps_a_pending_one(pending_count):
     while len(items) < 4:
         items.append(create_item(items[-1].id))
     link = Mock(head=items[0].id, committed_index=BASE.index)
-    link.get_key.return_value = BASE, items[2].id.index
+    link.get_key.return_value = _Batch(BASE, items[2].id.index)
     link.count_pending_messages.return_value = pending_count
     log = ReplicatedLog(BASE, items, BASE.index)
     replicator = Replicator(log, Mock(), Mock(), Mock(), set(), lambda: None, Mock())

@@ -41,9 +41,10 @@ def test_no_step_omits_a_worker_behind_a_slow_link(layout, link):
     assert_equal_weights(simulator)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its total expires before the next")
-def test_no_step_omits_a_worker_whose_round_trip_is_half_of_the_liveness_timeout():
-    simulator = create_job("defended_worker", 10_000, round_trip_seconds=1.0)
+@pytest.mark.parametrize("link", [(0.6, 0.25), (0.8, 0.15), (1.0, 0.0)], ids=str)
+def test_no_step_omits_a_worker_whose_round_trip_is_up_to_half_of_the_liveness_timeout(link):
+    options = dict(zip(("round_trip_seconds", "vector_seconds"), link, strict=True))
+    simulator = create_job("defended_worker", 10_000, **options)
     run_to_position(simulator, 40)
     assert not simulator.list_omissions()
 

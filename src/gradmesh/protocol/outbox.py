@@ -99,11 +99,13 @@ class Outbox:
         link.offer_message("state", state, state)
         self.gossip.offer_notices(link)
         if link.state.is_pulling and link in self.links.live_links:
-            if roles.inbox.context.has_large_vectors:
+            if has_large_vectors := roles.inbox.context.has_large_vectors:
                 self.newest.offer_header(link)
-            is_root = roles.has_computed_total(link)
             self.replicator.offer_entries(
-                link, is_root=is_root, has_stripes=roles.router.shares_stripes(link)
+                link,
+                is_root=roles.has_computed_total(link),
+                has_stripes=roles.router.shares_stripes(link),
+                may_extend=not has_large_vectors,
             )
         self.vectors.stripes.offer_stripes(link, is_initiator=link in roles.router.stripe_links)
         self.vectors.answer_requests(link)

@@ -110,6 +110,7 @@ class Ticker:
             now,
             is_absent=is_absent and roster.attacker_count > 0 and inbox.context.needs_totals,
             is_able=parts.training.can_answer_within(network.liveness_timeout_seconds),
+            is_urgent=parts.catch_up.has_failed,
         )
         roles.watchdog.check_parent(parts.log.head, inbox.context.present_mask, now)
         if parts.waits.is_waiting:

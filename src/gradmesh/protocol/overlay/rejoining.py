@@ -84,7 +84,7 @@ class CatchUpMonitor:
         """Call it while the worker is not behind."""
         self._started_at = self._measured_from = self._max_backlog = math.inf
         self._first_index = self._previous_index = self.job_index
-        self._was_fetching = self._has_base = self._is_far = self._has_failed = False
+        self._was_fetching = self._has_base = self._is_far = self.has_failed = False
         self.is_gaining = False
 
     def update_state(
@@ -111,12 +111,12 @@ class CatchUpMonitor:
             self._max_backlog = min(
                 self._max_backlog - _MIN_GAIN * new_count, backlog + _BACKLOG_NOISE_COUNT
             )
-            self._has_failed |= backlog > self._max_backlog
+            self.has_failed |= backlog > self._max_backlog
         else:
             self._is_far |= is_fetching_base or backlog > _BACKLOG_NOISE_COUNT
         has_time = remaining_rounds > max(_MIN_REMAINING_ROUNDS, self.job_index - self._first_index)
         is_long = self._is_far and now >= self._started_at + timeout_seconds
-        self.is_gaining = is_long and has_time and not self._has_failed
+        self.is_gaining = is_long and has_time and not self.has_failed
 
 
 class RejoinRequest:
@@ -132,13 +132,17 @@ class RejoinRequest:
         self._pause_seconds = network.start_timeout_seconds
         self.is_active = False
 
-    def update_state(self, now: float, *, is_absent: bool, is_able: bool) -> None:
-        """`is_able` is False while the worker knows that no wait would help."""
+    def update_state(self, now: float, *, is_absent: bool, is_able: bool, is_urgent: bool) -> None:
+        """`is_able` is False while the worker knows that no wait would help.
+
+        `is_urgent` skips the first delay, in which a backlog that is known to grow could double.
+        """
         network = self.network
         if not is_absent:
             self._starts_at, self._pause_seconds = math.inf, network.start_timeout_seconds
         elif self._starts_at == math.inf:
-            self._starts_at = now + _DELAY_TIMEOUTS * network.liveness_timeout_seconds
+            timeouts = 0 if is_urgent else _DELAY_TIMEOUTS
+            self._starts_at = now + timeouts * network.liveness_timeout_seconds
         elif now >= self._starts_at + network.start_timeout_seconds:
             self._starts_at = now + self._pause_seconds
             self._pause_seconds *= 2

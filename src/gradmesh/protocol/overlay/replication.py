@@ -3,7 +3,7 @@
 import math
 from collections.abc import Callable, Collection
 from functools import partial
-from typing import cast
+from typing import NamedTuple, cast
 
 from gradmesh.chunks import MIN_CHUNK_BYTES
 from gradmesh.errors import GradmeshError
@@ -20,6 +20,14 @@ from gradmesh.protocol.wire.records import Store
 MAX_BATCH_COUNT = 16
 # A large entry gets this many link timeouts to arrive through the tree of a site.
 _LOCAL_WAIT_TIMEOUTS = 3
+
+
+class _Batch(NamedTuple):
+    """The key of the latest `Entries` on a link. An extension continues a pending batch."""
+
+    peer_head: EntryId
+    last_index: int
+    is_extension: bool = False
 
 
 def try_read_entries(store: Store, items: list[LogItem]) -> tuple[Entry, ...]:
@@ -101,8 +109,13 @@ class Replicator:
         if self.source is not previous:
             links.mark_due(filter(None, [previous, self.source]))
 
-    def offer_entries(self, link: Link, *, is_root: bool, has_stripes: bool) -> None:
-        """A peer that `is_root` computes each new entry's vector. Another may fetch its stripes."""
+    def offer_entries(
+        self, link: Link, *, is_root: bool, has_stripes: bool, may_extend: bool = False
+    ) -> None:
+        """A peer that `is_root` computes each new entry's vector. Another may fetch its stripes.
+
+        `may_extend` is False if the peer may hold a batch until its vector has arrived.
+        """
         log, peer_head, entry = self._log, link.head, self._find_next_entry(link)
         if not is_root:
             if has_stripes and entry and entry.vector:
@@ -126,7 +139,7 @@ class Replicator:
                 and entry.vector
                 and (is_root or self._vectors.has_offered(link, entry.vector))
             ):
-                key = peer_head, entry.id.index
+                key = _Batch(peer_head, entry.id.index)
                 self._vectors.offer_detached(link, "entries", key, Entries((entry,)))
             elif all(item.entry for item in items):
                 self._send_entries(link, peer_head, try_read_entries(self._store, items))
@@ -135,9 +148,25 @@ class Replicator:
                 read = partial(try_read_entries, self._store, items)
                 finish = partial(self._finish_read, link, peer_head, items[0])
                 self._emit(Compute("files", read, finish))
+        elif may_extend and (items := self._list_further_items(link)):
+            self._announced_indexes[link] = items[-1].id.index
+            message = Entries(try_read_entries(self._store, items))
+            link.offer_message("entries", _Batch(peer_head, items[-1].id.index, True), message)
         elif self._announced_indexes.get(link) != log.public_head.index:
             # The answer reports the peer's head, which its next push would do too late.
             self._announced_indexes[link], link.needs_probe = log.public_head.index, True
+
+    def _list_further_items(self, link: Link) -> list[LogItem]:
+        """Return the new entries, if the pending batch has room for all of them.
+
+        They would otherwise wait a round trip, in which a distant worker's total can expire.
+        """
+        key = cast(_Batch | None, link.get_key("entries"))
+        if not (key and self._log.has_entry(link.head) and link.count_pending_messages("entries")):
+            return []
+        items = [x for x in self._select_items(link.head.index) if x.id.index > key.last_index]
+        is_complete = items and items[-1].id == self._log.public_head
+        return items if is_complete and all(item.entry for item in items) else []
 
     def _find_next_entry(self, link: Link) -> Entry | None:
         """Return the head entry, if it is the only one that the peer lacks."""
@@ -151,17 +180,18 @@ class Replicator:
         A peer whose log has diverged keeps its head until a batch reaches the fork.
         """
         log, last_index = self._log, self._log.public_head.index
-        key = cast(tuple[EntryId, int] | None, link.get_key("entries"))
-        if key and key[0] == link.head:
-            is_before_fork = key[1] < min(link.head.index, last_index)
+        key = cast(_Batch | None, link.get_key("entries"))
+        # The peer has dropped an extension if the batch before it was lost or late.
+        if key and key.peer_head == link.head and not key.is_extension:
+            is_before_fork = key.last_index < min(link.head.index, last_index)
             if not (is_before_fork and link.has_delivered("entries", key)):
                 return None
-            return max(log.base.index, key[1])
+            return max(log.base.index, key.last_index)
         if log.has_entry(link.head):
             # Another neighbor may have sent a part of the pending batch. A batch that overlaps it
             # would arrive in the same situation, and so would each later one.
-            is_pending = key and key[1] > link.head.index and link.count_pending_messages("entries")
-            return None if is_pending else link.head.index
+            is_ahead = key and key.last_index > link.head.index
+            return None if is_ahead and link.count_pending_messages("entries") else link.head.index
         return max(log.base.index, min(link.committed_index, last_index - 1))
 
     def _select_items(self, index: int) -> list[LogItem]:
@@ -190,7 +220,7 @@ class Replicator:
         chain = [entries[-1].signed]
         while not chain[-1].id.is_newer_than(peer_head) and chain[-1].id != self._log.public_head:
             chain.append(self._log.get_item(chain[-1].id.index + 1).signed)
-        key = peer_head, entries[-1].id.index
+        key = _Batch(peer_head, entries[-1].id.index)
         link.offer_message("entries", key, Entries(entries, tuple(chain[1:])))
 
     def _offer_checkpoint(self, link: Link) -> None:

@@ -81,9 +81,13 @@ class Aggregator:
         )
 
     def offer_push(self, link: Link) -> None:
-        """A narrow link must not queue pushes, so one for an earlier round has to arrive first."""
+        """A narrow link must not queue pushes, so those for earlier rounds have to arrive first.
+
+        A small one may follow one other, or a distant worker's total would wait a round trip.
+        """
         submission, context = self._submission, self._inbox.context
-        if self._offered_head != context.head and link.count_pending_messages("push"):
+        max_count = 1 if context.has_large_vectors else 2
+        if self._offered_head != context.head and link.count_pending_messages("push") >= max_count:
             return
         if submission and link.peer == self._parent and submission.push.head == context.head:
             self._offered_head = context.head
