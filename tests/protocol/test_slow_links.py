@@ -49,6 +49,13 @@ def test_no_step_omits_a_worker_whose_round_trip_is_up_to_half_of_the_liveness_t
     assert not simulator.list_omissions()
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its links time out")
+def test_no_step_omits_a_worker_whose_round_trip_is_most_of_the_liveness_timeout():
+    simulator = create_job("defended_worker", 10_000, round_trip_seconds=1.6)
+    run_to_position(simulator, 40)
+    assert not simulator.list_omissions()
+
+
 @pytest.mark.parametrize("start_timeout_seconds", [20, 80])
 def test_a_transfer_that_takes_many_link_timeouts_breaks_no_link(start_timeout_seconds):
     network = {"start_timeout_seconds": start_timeout_seconds}
