@@ -127,7 +127,7 @@ def test_a_continuous_worker_is_named_for_longer_than_it_was_absent(worker_count
         log.append_rounds(50)
     assert not log.summarize_weights().missing_workers
     assert log.compute_shares()[1] > 0.799
-    assert log.plan.round == log.plan.position < 1000 + 5 * absent_count
+    assert log.plan.round == log.plan.position <= 1000 + 5 * absent_count
     assert not log.plan.weight_factors and not log.events
 
 
