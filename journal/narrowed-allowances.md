@@ -43,7 +43,7 @@ The narrowing begins at a quarter of the tolerance and is complete at the tolera
 
 The worst honest worker had 19. Nine honest jobs with hotspots or heavy rows named nobody.
 
-**Two hotspots** with 92% of the frauds, in an honest job on real processes, then fell from a weight of 0.96 to 0.70. So the sum that is narrowed is at least that of all shards' surpluses, and not only of `f`.
+**Two hotspots** with 92% of the frauds, in an honest job on real processes, then fell from a weight of 0.96 to 0.70. So the sum that is narrowed is at least that of all shards' surpluses, and not only of `f`. They then kept 0.92 and 0.94, one run each.
 The attacks above have one hotspot, so that rule leaves them as they are. In a job with many hotspots, it can undo the narrowing.
 
 **Rising rates** then looked like an attack, because the workers' rates lag: the honest hotspot on `rising` fell from 0.946 to 0.910. The clip now expects the last rise of all rates again, and it keeps 0.958. It is still named.
