@@ -34,6 +34,7 @@ Begin with [that decision](replicated-log.md).
 - [Returned workers were named when the repairs reached their bound](absence-wait.md)
 - [One deadline for a round](round-deadline.md)
 - [One rule for forgetting, and one function for repairs and names](one-rule-for-forgetting.md)
+- [Steady churn, and models of any memory](steady-churn.md)
 
 ### The defence
 
@@ -49,6 +50,7 @@ Begin with [that decision](replicated-log.md).
 - [A worker far beyond its limit still counts for three](workers-far-beyond-the-limit.md)
 - [Attackers and failures that cost time](attackers-that-cost-time.md)
 - [The clip's allowances had no ceiling](ceilings-of-the-clip.md)
+- [Two informed attacks on an MLP exceeded the bound](narrowed-allowances.md)
 
 ### Speed and scale
 
@@ -64,6 +66,14 @@ Begin with [that decision](replicated-log.md).
 - [Striped pulls, and the first runs with 150 and 900 workers](striped-pulls.md)
 - [The first rounds and the end of a short job](first-rounds.md)
 - [What grows with 900 workers](many-workers.md)
+- [The leader requests the sums](requested-sums.md)
+- [The computations of a large round](large-computations.md)
+- [Co-signers verified only after the round had closed](forwarded-inputs.md)
+- [What a site's return and a handover cost the other workers](returning-sites.md)
+- [One site behind a narrow link](narrow-site.md)
+- [`status` and `audit` with 900 workers](queries-of-many-workers.md)
+- [The start of 1,000 processes, and the other commands](starts-and-commands.md)
+- [The default bits of small built-in models](bits-of-small-models.md)
 
 ### Training
 
@@ -145,6 +155,9 @@ Begin with [that decision](replicated-log.md).
 - [The fixes of release 0.5.0, and what each cost](fixes-of-0.5.0.md)
 - [What became of the known issues of release 0.5.0](known-issues-of-0.5.0.md)
 - [Rounds on firewalled sites](firewalled-sites.md)
+- [Where the time goes](where-the-time-goes.md)
+- [Where a round of 1,000 small workers spends its time](round-of-many-workers.md)
+- [Where the system breaks](limits.md)
 
 ## Superseded designs
 
@@ -224,6 +237,7 @@ Begin with [that decision](replicated-log.md).
 - [Workers that had returned in time ended named](returned-workers-were-named.md)
 - [Two changes of the schedule were applied at the wrong step](skip-preceded-its-step.md)
 - [A step is not exactly the sum of the latest gradients](sums-are-not-exact.md)
+- [A clipped debtor made the job repeat rounds without end](clipped-debtors-repeated-the-job.md)
 
 ### Bugs: commands and reports
 
@@ -310,6 +324,7 @@ Begin with [that decision](replicated-log.md).
 - [A row of the next hours moved the window](stray-time-moved-the-window.md)
 - [Versions in different files had one key](versions-in-different-files.md)
 - [A wrong volume at a shard's previous path started with a warning](wrong-volume-was-accepted.md)
+- [A shard with some rows of another was accepted](partial-copies-of-shards.md)
 
 ### Bugs: membership and recovery
 
@@ -452,6 +467,10 @@ Begin with [that decision](replicated-log.md).
 - [`step(closure)` ended in a TypeError](step-with-a-closure.md)
 - [A warm start that had failed its test was accepted](untested-warm-start-fallback.md)
 - [A warm start never learned a new column behind a normalization](warm-start-through-a-normalization.md)
+- [With `loop_state`, edits of unequal epochs were lost](edits-of-unequal-epochs.md)
+- [An export lacked a loop's last write](last-write-of-a-loop.md)
+- [A worker with three threads multiplied on two](idle-mkl-thread.md)
+- [A calibration took three times as long as a gradient](slow-calibrations.md)
 
 ### Bugs: slow workers, links and stalls
 
@@ -481,6 +500,13 @@ Begin with [that decision](replicated-log.md).
 - [A returned worker never caught up on a link that carried its rounds](catch-up-on-a-narrow-link.md)
 - [A round trip of 0.6 s costs a worker most of its steps](distant-worker-misses-steps.md)
 - [The first rounds on narrow links took three times as long](slow-first-rounds.md)
+- [The history's syncs blocked the event loop](history-blocked-the-loop.md)
+- [A fast write of the history moved back to the loop](history-written-on-the-loop-again.md)
+- [A restarted worker kept the memory of its catch-up](idle-blocks.md)
+- [A worker that fell behind asked for slow rounds too late](late-request-for-slow-rounds.md)
+- [A slow worker's optional work delayed every round](late-worker-computations.md)
+- [A lost state at a change of parents withheld entries](lost-state-withheld-entries.md)
+- [A job that seemed to publish no round for 220 s](stall-under-load.md)
 
 ### Bugs: the defence
 
@@ -507,6 +533,8 @@ Begin with [that decision](replicated-log.md).
 - [Python 3.11 and 3.12 computed different clip factors](python-version-changed-clip-factors.md)
 - [An aggregator with invalid sums stalled the job](rejected-sums-stalled-the-job.md)
 - [The statistics ignored row weights](unweighted-statistics.md)
+- [Frequent keys of two shards shared a bucket](colliding-keys.md)
+- [The clip removed the heaviest frauds](heavy-rows.md)
 
 ### Bugs: upgrades
 
