@@ -64,4 +64,4 @@ A shorter wait would omit a healthy site, which costs a repair.
 - **The job's index as a plain number.** An ancestor could then keep a subtree from its gradients, and no omission would be noticed. Only a certified header counts, and only in its term.
 - **A repair for the head alone.** The head catches up first, so the job may repair before the site is back, and again afterwards. I expected that to cost rounds, but the steps between are repeated either way.
 
-**Cost.** A hostile leader of a large model can omit more than `f` workers for twice as long before it is replaced. A worker whose head is alive but has no path waits one to three link timeouts longer for another parent.
+**Cost.** A hostile leader of a large model can omit more than `f` workers for twice as long before it is replaced, and after a long real absence until its term ends. A worker whose head is alive but has no path waits one to three link timeouts longer for another parent.

@@ -49,6 +49,21 @@ The test of the push-pull equations requires a step that lacks a worker. Its kil
 
 `guarantees.md` now refers to the known issues for its exceptions. That removes a contradiction, and fixes none of them.
 
+## A review of the tests that changed with the faster rounds
+
+It was made by reading, and not by their authors. Those changes have had no independent test on real processes yet.
+
+| Item | Verdict | Remedy |
+|---|---|---|
+| A round trip of 1 s | The test passed only because it ends after 40 steps | An expected failure has 70. The known issue names 0.6 s again, because its real case was not rerun |
+| The two attacks above the bound | Their fix can be undone in a job with many hotspots | The guarantees and the known issues say so. That case has no test |
+| The deviation at every memory | It allowed 2.2% and 22% | 2% and 20%, which pass |
+| A lower rate after an absence | It had turned repairs off | With the default, the job takes three times its rounds, and is 2.8% off. An expected failure |
+| One extension for later absences | Its absences were halved, because the former ones now cost 115 rounds instead of 60 | None yet |
+| A hostile leader of a large model | It may omit workers for longer, and no test has large vectors | None yet |
+| The fuzzer's control job | It copies an added worker's first step, and so excuses any late start | None yet |
+| The fuzzer's extended jobs | Their first result's shares are not checked | None yet |
+
 ## Not run
 
 No GPU was available, so the CUDA tests have still not run on this core. The Compose example was checked as a file only.

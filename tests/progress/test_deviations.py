@@ -6,7 +6,7 @@ import pytest
 from gradmesh.protocol.wire.masks import unpack_mask
 from tests.progress.logs import JobLog
 from tests.progress.test_ledger import count_restores
-from tests.steering.test_ledger import create_continuous_log
+from tests.steering.test_ledger import RATE, create_continuous_log
 
 MEMORIES = np.geomspace(2, 5000, 40)
 
@@ -38,7 +38,18 @@ def test_a_returned_worker_has_its_weight_at_every_memory(start, length):
     log.append_rounds(start)
     log.append_rounds(length, [5])
     assert not log.finish_job().missing_workers
-    assert compute_max_deviation(log, 5) < 0.022 and log.ledger.extension_rounds <= length
+    assert compute_max_deviation(log, 5) < 0.02 and log.ledger.extension_rounds <= length
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="extensions at the lower rate")
+def test_a_worker_that_was_absent_before_a_lower_rate_has_its_weight_or_is_named():
+    log = JobLog(4)
+    log.append_rounds(800)
+    log.append_rounds(15, [1])
+    log.append_amendment("set", overrides={RATE: 0.01})
+    while not log.plan.is_final:
+        log.append_round(rate=0.01 * (1 - log.plan.position / 1000))
+    assert log.summarize_weights().missing_workers or compute_max_deviation(log, 1) < 0.02
 
 
 @pytest.mark.parametrize("absent_count", [100, 400])
@@ -50,7 +61,7 @@ def test_an_unnamed_worker_of_a_continuous_job_has_most_of_its_weight_at_every_m
     assert log.summarize_weights().applied_weights[1] > 0.5
     while log.summarize_weights().missing_workers:
         log.append_rounds(20, rate=1.0)
-    assert compute_max_deviation(log, 1) < 0.22
+    assert compute_max_deviation(log, 1) < 0.2
 
 
 @pytest.mark.parametrize("clip_factor", [0.1, 0.5, 0.55])

@@ -42,7 +42,7 @@ def test_no_step_omits_a_worker_behind_a_slow_link(layout, link):
 
 
 @pytest.mark.parametrize("link", [(0.6, 0.25), (0.8, 0.15), (1.0, 0.0)], ids=str)
-def test_no_step_omits_a_worker_whose_round_trip_is_up_to_half_of_the_liveness_timeout(link):
+def test_a_worker_whose_round_trip_is_up_to_1_second_is_in_the_first_40_steps(link):
     options = dict(zip(("round_trip_seconds", "vector_seconds"), link, strict=True))
     simulator = create_job("defended_worker", 10_000, **options)
     run_to_position(simulator, 40)
@@ -50,9 +50,12 @@ def test_no_step_omits_a_worker_whose_round_trip_is_up_to_half_of_the_liveness_t
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="its links time out")
-def test_no_step_omits_a_worker_whose_round_trip_is_most_of_the_liveness_timeout():
-    simulator = create_job("defended_worker", 10_000, round_trip_seconds=1.6)
-    run_to_position(simulator, 40)
+@pytest.mark.parametrize(("seconds", "step_count"), [(1.0, 70), (1.6, 40)])
+def test_no_step_omits_a_worker_whose_round_trip_is_half_of_the_liveness_timeout_or_more(
+    seconds, step_count
+):
+    simulator = create_job("defended_worker", 10_000, round_trip_seconds=seconds)
+    run_to_position(simulator, step_count)
     assert not simulator.list_omissions()
 
 
