@@ -31,4 +31,4 @@ Neither applies to a large model, whose transfers take longer than a round trip.
 | 0.9 s | 0.1 s | 28 | 5 | 0 |
 | 1.0 s | 0 | 14 | 4 | 5 |
 
-The fix was not repeated on real processes. The second cause remains: a round trip of 1 s equals the link timeout. The test is `test_no_step_omits_a_worker_whose_round_trip_is_up_to_half_of_the_liveness_timeout`.
+The fix was not repeated on real processes. The second cause remains: a round trip of 1 s equals the link timeout. The test is `test_a_worker_whose_round_trip_is_up_to_1_second_is_in_the_first_40_steps`.

@@ -75,7 +75,32 @@ So about half of the table's gain in the median is from the machines, the counte
 | [Forwarded inputs](forwarded-inputs.md) | The certificate of 900 small workers: 166 ms to 66 ms |
 | A slow head ends its term | Not timed. On 48 machines, one that had lost 56% of its cores was a head for 14 of 26 rounds, and its pushes took 0.4 s where a leaf's took 0.14 s. [An earlier trial](first-rounds.md) had never triggered that rule |
 
-RESULTS48
+## 48 machines
+
+These runs alternated on one set of machines with three cores each. "After" is 1b42403a. `gloo` has 33 rounds of 8 batches, and the fix for [the third thread](idle-mkl-thread.md).
+
+| To the target of 0.0989, without faults | Seconds | Loss |
+|---|---|---|
+| Before | 47.2, 43.7, 48.8 | 0.09856, 0.09866, 0.09871 |
+| After | 45.0, 42.5, 40.6 | 0.09870, 0.09890, 0.09909. The last two miss the target |
+| `gloo` | 110.9, 76.6 | 0.09875, 0.09875 |
+
+**The time to the target has not improved.** The 26 rounds are 8% faster, but the loss is 0.00025 higher, which is worth about as many rounds. Late workers now read less, and the last six rounds have late totals. I did not separate those causes.
+The ratio to `gloo` is 1.7 for the fastest runs that reached the target, and 2.5 for its slower one. The goal was 3.
+
+A job this short needs fresh totals in 20 of its 26 rounds, so each waits for the slowest machine. In one traced run, a machine that had lost 56% of its cores to the host closed 12 of 19 rounds, itself or as a head.
+
+Under the standard fault mix, with packet loss, two runs of db25c415 took 88.6 s and 87.6 s, on machines that took about 60 s without faults. They named nobody, and ended at 0.0987 and 0.0990.
+The slowed workers cost about 0.9 s in each round. Neither `torchft` nor `dense` was run again.
+
+| 900 small workers, with one site closed to the others. Each run is on other machines | Before | After |
+|---|---|---|
+| The median round | 698 ms | 517 ms |
+| `status`, on a machine that runs 19 workers | 7 to 9 s, in 0.6.0 | 5.4, 2.2 and 2.4 s |
+| From the start until the first entry | 20 s | 19 s; 50 s |
+
+[round-of-many-workers.md](round-of-many-workers.md) has those rounds' phases. In the start of 50 s, the leaders of two terms never took that role, and the terms ended after 10 s and 21 s.
+A worker with an unverified log leads only if its own request is in the term's certificate, which has about half of all requests. I read that in the code and the trace, and built no fix or test.
 
 ## What stands in the way
 

@@ -40,7 +40,7 @@ UNDEFENDED_CASES = [
     ("false_refund concealment=rounding", "parent", "time"),
     ("hoarded_share", "parent", "model"),
     ("false_accusation", "parent", "blame"),
-    ("omitted_share", "parent", "blame"),
+    ("omitted_share", "parent", "time"),
     ("false_state field=no_path", "parent", "blame"),
     ("model_scale scale=1.05", "leader", "model"),
     ("model_offset direction=low_curvature", "leader", "model"),
