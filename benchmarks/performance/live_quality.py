@@ -19,7 +19,10 @@ import msgspec
 import gradmesh
 from gradmesh.client.run_directory import RunDirectory
 from gradmesh.monitoring.quality import Quality, QualityBoard, WorkerReport, summarize_sites
-from gradmesh.protocol import MemberStatus
+from gradmesh.protocol import Member, Membership, MemberStatus, Site, sign_statement
+from gradmesh.simulation.scenario import decode_amendment
+from gradmesh.transport.certificates import create_authority, get_public_key, issue_certificate
+from gradmesh.worker.signer import CertificateSigner, decode_envelopes
 
 MEMBER_COUNT = 900
 LARGE_MODEL = '[model]\nfactory = "examples.fraud_model:create_trainer"\n'
@@ -29,15 +32,21 @@ def time_reports():
     quality = Quality(3277, 0.0123, 0.912, 0.345, 0.0012, 0.0021, 0.0022)
     reports = [WorkerReport(index, 10**6, 1.7e9, quality) for index in range(MEMBER_COUNT)]
     members = [MemberStatus(i, f"site-{i % 6}", 1, "training", 0.1) for i in range(MEMBER_COUNT)]
-    payload, indexes = msgspec.msgpack.encode(reports), set(range(MEMBER_COUNT))
+    credentials = issue_certificate(create_authority(), 0)
+    keys = [Member(i, "a", public_key=get_public_key(credentials)) for i in range(MEMBER_COUNT)]
+    membership = Membership([Site("a", ("a",))], keys, decode_amendment)
+    signer = CertificateSigner("job", credentials, membership)
+    payload = msgspec.msgpack.encode([sign_statement(signer, r.index, r) for r in reports])
 
-    def receive_reports():
-        decoded = msgspec.msgpack.decode(payload, type=list[WorkerReport])
-        QualityBoard().merge_reports(decoded, indexes, 10**6)
+    def receive_reports(board):
+        verifier = CertificateSigner("job", credentials, membership)
+        board.merge_reports(decode_envelopes(payload), verifier)
 
+    receive_reports(full_board := QualityBoard())
     print(f"one message: {len(payload):,} bytes")
     for name, function in {
-        "receiving it": receive_reports,
+        "receiving it if all reports are new": lambda: receive_reports(QualityBoard()),
+        "receiving it if none is new": lambda: receive_reports(full_board),
         "summarizing the sites": lambda: summarize_sites(reports, members),
     }.items():
         print(f"{name}: {1e3 * min(timeit.repeat(function, number=1, repeat=20)):.2f} ms")

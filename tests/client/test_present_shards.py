@@ -15,12 +15,15 @@ from gradmesh.client.cluster import Cluster, open_cluster
 from gradmesh.client.member_shards import UNKNOWN_SHARD, check_shard_is_unused, scale_row_count
 from gradmesh.client.members import add_member, remove_member, update_member
 from gradmesh.client.present_shards import PresentShard
+from gradmesh.client.worker_reports import collect_reports
 from gradmesh.data.shard_fingerprint import FileDigest, compute_shard_fingerprint
 from gradmesh.data.shard_id import ShardLocation
 from gradmesh.data.shards import list_data_files
 from gradmesh.monitoring.quality import WorkerReport
+from gradmesh.protocol import sign_statement
 from gradmesh.provisioning.kit import Kit, SignedShard, load_kit
 from gradmesh.provisioning.shard_identity import has_row_digest
+from gradmesh.worker.signer import CertificateSigner
 from tests.launcher.test_changed_runs import list_shards
 from tests.provisioning.test_deployment import create_site, start_worker, wait_for_members
 from tests.provisioning.test_shard_identity import check_shard
@@ -75,7 +78,8 @@ def test_remote_shards_are_recognized_and_weighted_after_all_their_files_have_ch
         return count_rows(f"remote/{index}"), {item.digest for item in fingerprint}
 
     def has_present_reports():
-        reports = [r for a in open_cluster(KITS).query_members().answers for r in a.reports]
+        answers = (cluster := open_cluster(KITS)).query_members().answers
+        reports = [r for answer in answers for r in collect_reports(cluster, [answer])]
         return len(reports) == 2 * 3 and all(
             r.files
             and (r.row_count, set(dict(r.files.digests).values())) == describe_files(r.index)
@@ -124,18 +128,29 @@ def test_false_row_counts_do_not_change_an_added_workers_weight(workspace):
     assert scale_row_count(open_cluster(KITS), shard, others, None) == 40
 
 
-def test_a_defended_job_takes_a_row_count_only_from_its_own_worker(workspace, monkeypatch):
+def test_a_command_takes_a_row_count_only_with_the_signature_of_its_worker(workspace, monkeypatch):
     provision_weight_job(workspace, 20, 10, data='weighting = "rows"')
-    reports = [WorkerReport(index, 1, row_count=10**12 if index else 2) for index in range(20)]
-    answer = SimpleNamespace(status=SimpleNamespace(index=0), reports=reports)
-    result = SimpleNamespace(answers=[answer], statuses=[answer.status])
+
+    def sign_report(signer_index, report):
+        kit = load_kit(KITS / f"worker-{signer_index}")
+        signer = CertificateSigner(kit.manifest.job_id, kit.credentials, kit.create_membership())
+        return sign_statement(signer, report.index, report)
+
+    def create_answer(reports):
+        return SimpleNamespace(status=SimpleNamespace(membership_version=0), signed_reports=reports)
+
+    answers = [
+        create_answer([sign_report(0, WorkerReport(i, 9, row_count=10**12)) for i in range(1, 20)]),
+        create_answer([sign_report(i, WorkerReport(i, 1, row_count=2 + i)) for i in range(2)]),
+    ]
+    result = SimpleNamespace(answers=answers, statuses=[answer.status for answer in answers])
     monkeypatch.setattr(Cluster, "query_members", lambda _: result)
     monkeypatch.setattr(present_shards, "query_all_workers", lambda *_: result)
-    monkeypatch.setattr(present_shards, "select_view", lambda *_: answer.status)
+    monkeypatch.setattr(present_shards, "select_view", lambda *_: answers[0].status)
 
     shards = present_shards.describe_present_shards(open_cluster(KITS), range(20))
 
-    assert [shard.row_count for shard in shards.values()] == [2] + [None] * 19
+    assert [shard.row_count for shard in shards.values()] == [2, 3] + [None] * 18
 
 
 def test_the_successor_of_an_updated_worker_takes_over_its_debt(workspace):

@@ -11,7 +11,7 @@ from gradmesh.client.cluster import open_cluster
 from gradmesh.protocol import decode_statement
 from gradmesh.transport.control import query_worker
 from gradmesh.worker.query_handler import Query, SignedAnswer
-from gradmesh.worker.relayed_queries import decode_envelopes
+from gradmesh.worker.signer import decode_envelopes
 from tests.worker.test_restored_amendments import start_job, stop_workers
 
 FORGED_ROUND = 10**9

@@ -1,4 +1,4 @@
-"""Known issues: state that a command cannot verify, because nobody else has it or signs it."""
+"""Known issues: state that a command cannot verify, because nobody else has it."""
 
 import shutil
 from pathlib import Path
@@ -7,7 +7,6 @@ import pytest
 
 from gradmesh.client.members import allow_member
 from gradmesh.client.reported_rounds import merge_reported_rounds
-from gradmesh.monitoring.quality import QualityBoard, WorkerReport
 from gradmesh.protocol import AmendmentConflictError
 from gradmesh.provisioning.kit import load_kit, read_amendments
 from tests.worker.jobs import provision_weight_job
@@ -27,10 +26,3 @@ def test_two_copies_of_the_kits_sign_no_conflict_while_no_worker_answers(workspa
 def test_a_second_kit_shows_no_lower_round_of_a_worker_without_an_address(tmp_path_factory):
     merge_reported_rounds(tmp_path_factory.mktemp("first"), {4: 58})
     assert merge_reported_rounds(tmp_path_factory.mktemp("second"), {4: 57}) == {4: 58}
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="reports are not signed")
-def test_a_relay_cannot_forge_another_workers_report():
-    board = QualityBoard()
-    board.merge_reports([WorkerReport(1, 5, newest_row_time=0.0)], [1], 5)
-    assert not board.list_reports()

@@ -5,20 +5,21 @@ import time
 from contextlib import closing
 from types import SimpleNamespace
 
-import msgspec
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+from msgspec.structs import replace
 from sklearn.metrics import log_loss, roc_auc_score
 
 import gradmesh
 from gradmesh.data.batch import Batch
 from gradmesh.monitoring.history import add_sample
 from gradmesh.monitoring.quality import Quality, QualityBoard, WorkerReport, summarize_sites
-from gradmesh.protocol import Gradient, GradientTask
+from gradmesh.protocol import Gradient, GradientTask, sign_statement
 from gradmesh.provisioning.provision import provision_job
-from gradmesh.worker import quality_gossip, scoring_learner
+from gradmesh.simulation.signer import KeyedHashSigner
+from gradmesh.worker import scoring_learner
 from gradmesh.worker.scoring_learner import ScoringLearner
 from tests.monitoring.fixtures import create_member, create_sample
 from tests.monitoring.test_live_job import create_page, scrape_metrics
@@ -47,18 +48,37 @@ def test_site_weights_losses_by_rows_and_rankings_by_positives():
     assert (site.log_loss, site.roc_auc, site.positive_rate) == pytest.approx((0.15, 0.7, 0.1))
 
 
-def test_false_report_from_the_future_is_replaced_by_the_next_true_one():
-    board = QualityBoard()
-    board.merge_reports([WorkerReport(1, 10**9, 5.0), WorkerReport(7, 1, 5.0)], {1}, own_round=20)
-    board.merge_reports([WorkerReport(1, 21, 6.0), WorkerReport(1, 19, 7.0)], {1}, own_round=22)
-    assert board.list_reports() == (WorkerReport(1, 21, 6.0),)
+def sign_report(report, signer_index=None):
+    index = report.index if signer_index is None else signer_index
+    return sign_statement(KeyedHashSigner(index), index, report)
+
+
+def merge_reports(board, *envelopes):
+    board.merge_reports(envelopes, KeyedHashSigner(0))
+    return board.list_reports()
+
+
+def test_a_relay_cannot_forge_another_workers_report():
+    board, report = QualityBoard(), WorkerReport(1, 20, 6.0)
+    merge_reports(board, sign_report(report))
+    forged = sign_report(WorkerReport(1, 10**9, 5.0), signer_index=2)
+    for envelope in (forged, replace(forged, index=1)):
+        with pytest.raises(ValueError):
+            merge_reports(board, envelope)
+    assert merge_reports(board, sign_report(WorkerReport(1, 19, 7.0))) == (report,)
+
+
+def test_all_workers_keep_the_same_of_two_reports_of_one_round():
+    envelopes = [sign_report(WorkerReport(1, 20, row_time)) for row_time in (6.0, 7.0)]
+    expected = merge_reports(QualityBoard(), *envelopes)
+    assert len(expected) == 1 and merge_reports(QualityBoard(), *envelopes[::-1]) == expected
 
 
 @pytest.mark.parametrize("value", [float("nan"), float("inf"), -1.0])
 def test_report_with_an_impossible_value_is_refused(value):
-    content = msgspec.msgpack.encode([WorkerReport(1, 1, None, create_quality(loss=value))])
+    envelope = sign_report(WorkerReport(1, 1, None, create_quality(loss=value)))
     with pytest.raises(ValueError):
-        quality_gossip._decode_reports(content)
+        merge_reports(QualityBoard(), envelope)
 
 
 def test_history_keeps_the_highest_loss_of_an_interval():

@@ -6,6 +6,7 @@ from pathlib import Path
 import gradmesh
 from gradmesh.client import steering
 from gradmesh.client.cluster import open_cluster
+from gradmesh.client.worker_reports import collect_reports
 from tests.provisioning.test_deployment import create_site, start_worker, wait_for_members
 from tests.workspace import wait_until
 
@@ -40,8 +41,9 @@ def wait_for_settings(indexes):
     """The window has days 5 to 9, and the delay excludes days 8 and 9."""
 
     def query_workers():
-        answers = open_cluster(Path("kits")).query_members().answers
-        counts = {r.index: r.row_count for a in answers for r in a.reports if r.index in indexes}
+        answers = (cluster := open_cluster(Path("kits"))).query_members().answers
+        reports = collect_reports(cluster, answers)
+        counts = {r.index: r.row_count for r in reports if r.index in indexes}
         is_current = len(answers) == len(indexes) and all(
             a.status.overrides == VALUES and a.status.round and not a.status.rejected_file_count
             for a in answers

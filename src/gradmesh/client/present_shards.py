@@ -6,11 +6,10 @@ from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
 
-from msgspec.structs import replace
-
 from gradmesh.client.cluster import Cluster
 from gradmesh.client.queries import query_all_workers
 from gradmesh.client.views import select_view
+from gradmesh.client.worker_reports import collect_reports
 from gradmesh.data.shard_fingerprint import (
     FileDigest,
     ShardFingerprint,
@@ -24,7 +23,6 @@ from gradmesh.data.statistics import ShardStatistics
 from gradmesh.errors import GradmeshError
 from gradmesh.monitoring.quality import WorkerReport
 from gradmesh.paths import is_directory, path_exists
-from gradmesh.protocol import count_attackers
 from gradmesh.provisioning.shard_splits import find_local_shard
 from gradmesh.worker.query_handler import Query
 
@@ -86,22 +84,14 @@ def _get_fingerprint(report: WorkerReport) -> ShardFingerprint:
 def _fetch_reports(cluster: Cluster, *, needs_all: bool) -> dict[int, WorkerReport]:
     """The report of a dead member outlasts it. One from before an "update" is left out."""
     result = cluster.query_members()
-    view = select_view(result.statuses, cluster)
-    reports = {r.index: r for a in result.answers if a.status is view for r in a.reports}
-    answers = result.answers
+    answers = list(result.answers)
     if answers and needs_all:
-        answers = query_all_workers(
-            cluster.kit, cluster.get_addresses(), Query(attachment="none"), view
-        ).answers
-    own_reports = {r.index: r for a in answers for r in a.reports if r.index == a.status.index}
-    if own_reports and count_attackers(len(cluster.membership.members)):
-        # One attacker can forge every report that it relays, and so set an added worker's weight.
-        reports = {index: replace(report, row_count=None) for index, report in reports.items()}
-    reports |= own_reports
+        view, query = select_view(result.statuses, cluster), Query(attachment="none")
+        answers += query_all_workers(cluster.kit, cluster.get_addresses(), query, view).answers
     amendments = cluster.membership.amendments
     versions = {a.member.index: a.version for a in amendments if a.action == "update"}
     return {
-        index: report
-        for index, report in reports.items()
-        if not report.files or report.files.membership_version >= versions.get(index, 0)
+        report.index: report
+        for report in collect_reports(cluster, answers)
+        if not report.files or report.files.membership_version >= versions.get(report.index, 0)
     }

@@ -12,8 +12,7 @@ from gradmesh.transport.control import query_worker
 from gradmesh.transport.errors import LinkError
 from gradmesh.transport.handshake import Address
 from gradmesh.worker.query_handler import NONCE_BYTES, Answer, Query, SignedAnswer
-from gradmesh.worker.relayed_queries import decode_envelopes
-from gradmesh.worker.signer import CertificateSigner
+from gradmesh.worker.signer import CertificateSigner, decode_envelopes
 
 
 class RelayClient:

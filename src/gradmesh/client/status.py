@@ -24,6 +24,7 @@ from gradmesh.client.views import (
     read_stored_view,
     select_view,
 )
+from gradmesh.client.worker_reports import collect_reports
 from gradmesh.monitoring.quality import compute_row_ages, summarize_sites
 from gradmesh.protocol import WorkerStateName, WorkerStatus
 from gradmesh.provisioning.tree_layout import compute_quorum_size
@@ -56,7 +57,7 @@ def get_job_status(path: Path) -> JobStatus:
             worker.effective_weight = member.effective_weight
             if worker.round == 0 and member.commit_index and worker.loss is None:
                 worker.round = None
-    reports = next((answer.reports for answer in result.answers if answer.status is view), ())
+    reports = collect_reports(cluster, result.answers)
     for index, age_seconds in compute_row_ages(reports, time.time()).items():
         if index in workers:
             workers[index].newest_row_age_seconds = age_seconds

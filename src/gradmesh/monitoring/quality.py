@@ -1,24 +1,23 @@
 """The model's quality while the job runs, and the present state of each worker's shard.
 
-Workers gossip one small report each, outside the log and without signatures. No decision of a
-worker depends on them. journal/live-quality.md compares the alternatives.
+Workers gossip one small signed report each, outside the log. No decision of a worker depends on
+them. journal/live-quality.md compares the alternatives.
 """
 
 import math
 from collections import defaultdict
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Iterable, Sequence
 from typing import Annotated
 
 from msgspec import Meta, Struct
-from msgspec.structs import replace
 
-from gradmesh.protocol import MemberStatus
+from gradmesh.protocol import Envelope, MemberStatus, Signer, decode_statement, verify_envelopes
 
 # The limits only keep sums finite, because a mean can exceed its range by rounding.
 _Count = Annotated[int, Meta(ge=0, le=2**48)]
 _Value = Annotated[float, Meta(ge=0, le=1000)]
 
-# A larger job reports less often, so a link carries at most about 20 kB a second.
+# A larger job reports less often, so a link carries at most about 30 kB a second.
 _REPORTS_PER_SECOND = 100
 
 
@@ -56,6 +55,7 @@ class WorkerReport(Struct, frozen=True, array_like=True):
     """A report with a higher `round` replaces this one.
 
     Attributes:
+        round: That in which its values last changed, or one above that of the previous report.
         newest_row_time: In seconds since 1970. None without `data.time_column`.
         row_count: The rows of its shard, within the window.
     """
@@ -69,27 +69,38 @@ class WorkerReport(Struct, frozen=True, array_like=True):
 
 
 class QualityBoard:
-    """The latest report of each member, by index."""
+    """The latest report of each member, and its signed form, by index."""
 
     def __init__(self) -> None:
         self.reports: dict[int, WorkerReport] = {}
+        self.envelopes: dict[int, Envelope] = {}
 
     def list_reports(self) -> tuple[WorkerReport, ...]:
         return tuple(self.reports.values())
 
-    def merge_reports(
-        self, reports: Iterable[WorkerReport], indexes: Collection[int], own_round: int
-    ) -> None:
-        """Accept those of `indexes`. Rounds end at `own_round`, so no false report persists."""
-        for report in reports:
-            held = self.reports.get(report.index)
-            if report.index in indexes and min(report.round, own_round) > (
-                held.round if held else -1
-            ):
-                is_ahead = report.round > own_round
-                self.reports[report.index] = (
-                    replace(report, round=own_round) if is_ahead else report
-                )
+    def merge_reports(self, envelopes: Iterable[Envelope], signer: Signer) -> None:
+        """Raise ValueError, and accept none, if a new report is malformed or forged."""
+        candidates = [
+            (decode_statement(item.content, WorkerReport), item)
+            for item in envelopes
+            if item != self.envelopes.get(item.index)
+        ]
+        if any(report.index != item.index for report, item in candidates):
+            raise ValueError("a worker has signed a report with another worker's index")
+        candidates = [pair for pair in candidates if self._is_newer(*pair)]
+        verify_envelopes(signer, [item for _, item in candidates], WorkerReport)
+        for report, item in candidates:
+            if self._is_newer(report, item):
+                self.reports[report.index], self.envelopes[report.index] = report, item
+
+    def remove_report(self, index: int) -> None:
+        del self.reports[index], self.envelopes[index]
+
+    def _is_newer(self, report: WorkerReport, envelope: Envelope) -> bool:
+        """The content orders two reports of one round, which a restart can give."""
+        if (held := self.reports.get(report.index)) is None:
+            return True
+        return (report.round, envelope.content) > (held.round, self.envelopes[held.index].content)
 
 
 def compute_report_interval(member_count: int) -> float:

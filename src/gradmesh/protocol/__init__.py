@@ -134,6 +134,7 @@ from gradmesh.protocol.wire.signatures import (
     compute_digest,
     decode_statement,
     sign_statement,
+    verify_envelopes,
 )
 from gradmesh.protocol.wire.status import (
     LIMITED_WEIGHT,
@@ -279,5 +280,6 @@ __all__ = [
     "sign_statement",
     "sum_remaining_factors",
     "summarize_weights",
+    "verify_envelopes",
     "write_checkpoint",
 ]

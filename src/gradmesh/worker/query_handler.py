@@ -11,8 +11,7 @@ from msgspec import Meta, Struct
 
 from gradmesh.decoding import create_checked_decoder
 from gradmesh.monitoring.history import History
-from gradmesh.monitoring.quality import WorkerReport
-from gradmesh.protocol import StripeRequest, WorkerStatus, compute_digest, sign_statement
+from gradmesh.protocol import Envelope, StripeRequest, WorkerStatus, compute_digest, sign_statement
 from gradmesh.transport.certificates import Identity
 from gradmesh.worker.endpoint_driver import EndpointDriver
 from gradmesh.worker.relayed_queries import QueryRelay
@@ -53,7 +52,7 @@ class Answer(Struct, frozen=True):
     history: History | None = None
     signed_amendments: tuple[bytes, ...] = ()
     padding: bytes = b""
-    reports: tuple[WorkerReport, ...] = ()
+    signed_reports: tuple[Envelope, ...] = ()
 
 
 class SignedAnswer(Struct, frozen=True):
@@ -78,7 +77,7 @@ def answer_query(
     if query.stripe:
         return driver.read_stripe(query.stripe)
     status, amendments = driver.get_status(), driver.components.node.durable_amendments
-    reports = recorder.quality_board.list_reports()
+    reports = recorder.quality_board.envelopes.values()
     answer = Answer(
         msgspec.structs.replace(status, members=()) if query.attachment else status,
         compute_amendment_digests(amendments),
@@ -87,7 +86,7 @@ def answer_query(
         history=recorder.create_history() if query.attachment == "history" else None,
         signed_amendments=amendments if query.attachment == "amendments" else (),
         padding=query.padding,
-        reports=tuple(r for r in reports if not query.attachment or r.index == status.index),
+        signed_reports=tuple(r for r in reports if not query.attachment or r.index == status.index),
     )
     if not query.nonce:
         return msgspec.msgpack.encode(answer)

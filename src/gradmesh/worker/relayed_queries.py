@@ -8,16 +8,14 @@ from contextlib import suppress
 
 import msgspec
 
-from gradmesh.decoding import create_checked_decoder
 from gradmesh.protocol import Envelope
 from gradmesh.transport.control import query_worker
 from gradmesh.transport.errors import LinkError
 from gradmesh.worker.endpoint_driver import EndpointDriver
+from gradmesh.worker.signer import decode_envelopes
 
 # The command asks the workers that miss this timeout itself.
 _TIMEOUT_SECONDS = 2.0
-
-decode_envelopes = create_checked_decoder(msgspec.msgpack.Decoder(list[Envelope]))
 
 
 class QueryRelay:

@@ -12,12 +12,15 @@ from itertools import chain, compress
 from msgspec import msgpack
 from nacl.signing import SigningKey
 
+from gradmesh.decoding import create_checked_decoder
 from gradmesh.kernels.signatures import verify_signatures
 from gradmesh.protocol import Envelope, Membership, compute_digest
 from gradmesh.transport.certificates import Credentials, add_domain, load_private_key
 
 # Waking a thread takes as long as several signatures. journal/many-workers.md
 _MIN_PART_SIZE, _MAX_THREAD_COUNT = 20, 8
+
+decode_envelopes = create_checked_decoder(msgpack.Decoder(list[Envelope]))
 
 
 class CertificateSigner:
