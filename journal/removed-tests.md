@@ -96,7 +96,7 @@ round-deadline.md has the rules.
 |---|---|---|
 | `test_a_small_job_names_a_degraded_uplink_and_keeps_its_worker` | 35 s a vector, from 50 s | It contradicted `test_a_degraded_uplink_stalls_the_other_workers_at_most_once`, in which a job must continue without a link of 50 s |
 | `test_a_validation_that_exceeds_every_wait_counts_or_is_named` | 30 s with 20 workers, from 8 s | 8 s no longer exceeds the wait. Another test checks that such a loss is compared |
-| `test_an_attack_harms_an_undefended_job`, `omitted_share` | The harm is a named worker, instead of a stall | A worker whose pushes are never acknowledged now lags |
+| `test_an_attack_harms_an_undefended_job`, `omitted_share` | The harm is a named worker, instead of a stall | A worker whose pushes are never acknowledged now lags. Since 0.7.0 the job waits again, and the test [expects the stall](tests-of-0.7.0.md) |
 
 ## Wrong guesses
 
@@ -126,3 +126,25 @@ Three cases that exempted loopback from `https_proxy` were replaced by three in 
 
 The fuzzer's `repair_length` now counts a worker that has never reported its empty shard as absent from every step, as the protocol must. That allows longer repairs in those jobs.
 [second-fuzz-campaign.md](second-fuzz-campaign.md) has the seed.
+
+## Renamed in 0.7.0
+
+Each of these was changed in place, in 2a80a57d, 94b37307, 15c4b346 or 7fad37cb. This comparison of the two forms was made later, from the diffs. The names lack `test_`.
+
+| Former name | Present name | Verdict |
+|---|---|---|
+| `later_steps_repay_a_debt_with_a_small_surplus` | `later_steps_repay_a_debt_at_once` | Another rule: a factor of 2 for 60 steps, instead of 1.5 for 450. The shares' tolerance is 0.3%, from 0.1%, because three other workers now miss a step |
+| `under_churn_only_an_unknown_model_needs_steps_after_a_late_return` | `after_churn_a_worker_needs_steps_after_a_late_return` | Its case for built-in models asserted the [bug](late-absence-was-forgotten.md). The other has no upper bound on the extension any more |
+| `a_custom_model_keeps_its_shares_and_its_goodput_under_churn` | `a_job_keeps_its_shares_and_its_goodput_under_churn` | **Weaker.** A named worker's share may be below 0.98. That is the open bug of returned workers under churn |
+| `under_churn_a_custom_model_repairs_a_late_outage_of_a_site` | `under_churn_a_job_repairs_a_late_outage_of_a_site` | Stricter. The churn lasts to the end |
+| `earlier_churn_does_not_prevent_the_restore_of_a_custom_models_late_absence` | `earlier_churn_does_not_prevent_the_restore_of_a_late_absence` | It requires one restore and exactly 1,000 steps, but no longer exactly 90 added rounds |
+| `a_large_job_without_rounds_for_a_second_repair_repays_and_names_nobody` | `a_large_job_repairs_a_second_long_absence` | The same shares. The added rounds may be the sum of both absences, because the bound of the longest one is lifted |
+| `an_extension_does_not_spend_the_rounds_of_a_worker_that_is_still_absent` | `an_extension_leaves_rounds_for_a_worker_that_is_still_absent` | It now also requires that nobody ends named, and bounds the whole job's repair instead of the first |
+| `the_steps_wait_only_once_for_a_worker_that_does_not_return` | `no_step_waits_for_a_worker_that_does_not_return` | Stricter |
+| `a_restore_of_a_later_position_than_the_new_end_finishes_there` | `a_restore_of_a_later_position_than_the_new_end_finishes_after_a_decay` | Another rule, as exact |
+| `a_continuous_worker_has_its_weight_after_as_many_steps_as_it_missed` | `a_continuous_worker_is_named_for_longer_than_it_was_absent` | The old rule reported a [weight that the export lacked](export-lacked-a-restarted-worker.md) |
+| `the_weight_in_an_unknown_model_is_that_in_its_average_until_the_result` | `the_weight_in_a_continuous_model_is_that_in_its_average_until_the_result` | A lower reported weight, for all models, and as exact |
+| `default_penalty_grows_with_the_epochs` | `default_penalty_grows_with_the_epochs_of_a_network` | The same values for a network, and [new ones](default-penalty.md) for a logistic model |
+| `restart_refuses_a_truncated_replacement` | `restart_uses_no_row_of_a_truncated_replacement` | [One bad file no longer blocks a start](one-file-blocked-the-shard.md). It requires the exact rows and the rejection, in three further scans |
+| `restart_refuses_to_lose_a_log_to_an_invalid_compressed_file` | `restart_names_a_log_that_is_lost_to_an_invalid_compressed_file` | The same |
+| `new_file_waits_for_a_slow_export_of_the_same_rows` | `slow_export_of_the_same_rows_loses_none_and_delays_no_file_for_long` | The same reason. It still requires all earlier rows in every scan |
