@@ -1,15 +1,20 @@
 """What a job takes for the identity of its rows."""
 
+from functools import partial
+
 import numpy as np
 import pyarrow as pa
 import pytest
 from msgspec.structs import replace
 
 from gradmesh.data.config import RowIdentity
+from gradmesh.data.shard_fingerprint import FileDigest
 from gradmesh.data.validation_record import ValidationStore
 from gradmesh.errors import InputError
+from gradmesh.provisioning.kit import Kit
 from gradmesh.provisioning.preflight import check_job
-from gradmesh.provisioning.validation_split import split_shard
+from gradmesh.provisioning.validation_split import has_original_roles, split_shard
+from gradmesh.transport.certificates import Credentials
 from gradmesh.worker.job_worker import create_sampler
 
 ROWS = np.arange(2000)
@@ -53,7 +58,7 @@ def test_identifier_is_found_and_is_no_feature(
     create_manifest, columns, settings, copy_count, expected
 ):
     manifest = create_manifest(columns, settings, copy_count)
-    assert manifest.row_identity == replace(expected, has_nested_numbers=True)
+    assert manifest.row_identity == replace(expected, has_common_fraction=True)
     assert manifest.encoding.get_column_names() == ["amount", "mcc"]
 
 
@@ -72,7 +77,7 @@ def test_identifier_is_found_and_is_no_feature(
 )
 def test_identity_among_features(create_manifest, caplog, columns, copy_count, expected):
     manifest = create_manifest(columns, "", copy_count)
-    assert manifest.row_identity == replace(expected, has_nested_numbers=True)
+    assert manifest.row_identity == replace(expected, has_common_fraction=True)
     assert columns.keys() < set(manifest.encoding.get_column_names())
     has_warning = "67% of the sampled rows equal an earlier one" in caplog.text
     assert has_warning == (copy_count > 1 and expected == RowIdentity())
@@ -105,8 +110,14 @@ def test_invalid_id_column_is_rejected(create_manifest, name, message):
 def test_worker_without_state_validates_only_if_its_roles_are_known(
     tmp_path, create_manifest, identity, has_signed_files, step_index, is_validated
 ):
-    manifest, events = replace(create_manifest({"txn_id": TEXT}), row_identity=identity), []
-    store = ValidationStore(tmp_path, lambda event, *_: events.append(event), has_signed_files)
+    """The manifest has no content digests, as those of release 0.6.0 and earlier."""
+    manifest, events = create_manifest({"txn_id": TEXT}), []
+    fingerprints = manifest.shard_fingerprints if has_signed_files else ((FileDigest(1, ""),),)
+    manifest = replace(
+        manifest, row_identity=identity, content_digests=(), shard_fingerprints=fingerprints
+    )
+    has_roles = partial(has_original_roles, Kit(0, Credentials(b"", b"", b""), manifest, b""), 0)
+    store = ValidationStore(tmp_path, lambda event, *_: events.append(event), has_roles)
     for offset in (0, 50):
         sampler = create_sampler(manifest, 0, tmp_path / "shard.parquet")
         split = split_shard(manifest, sampler, len(ROWS), store)

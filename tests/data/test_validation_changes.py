@@ -215,25 +215,41 @@ def test_edit_of_rows_that_their_values_identify_ends_the_validation(tmp_path, c
         assert (apply_change(worker, 10), worker.events) == (set(), ["validation_disabled"])
 
 
-@pytest.mark.xfail(strict=True, reason="the copy cannot be told from further rows of those days")
 def test_edited_copy_that_precedes_the_deletion_of_its_original_ends_the_validation(tmp_path):
     write_days(tmp_path, "a.csv", range(3000))
     with open_worker(tmp_path, "values") as worker:
         write_days(tmp_path, "b.csv", range(3000), range(3000))
         apply_change(worker, 5)
         (tmp_path / "shard/a.csv").unlink()
-        assert apply_change(worker, 10) == set()
+        assert (apply_change(worker, 10), worker.events) == (set(), ["validation_disabled"])
 
 
-@pytest.mark.xfail(strict=True, reason="only the state directory records an edit")
-def test_edit_of_numbered_rows_ends_the_validation_also_without_the_state(tmp_path):
-    write_rows(tmp_path, "a.csv", rows := np.arange(1000))
-    with open_worker(tmp_path, "number") as worker:
-        trained = read_rows(worker.split, range(20))
-    write_rows(tmp_path, "a.csv", rows, label=np.where(rows == 100, 1, rows % 2))
-    shutil.rmtree(tmp_path / "state")
-    with open_worker(tmp_path, "number") as worker:
-        assert trained.isdisjoint(apply_change(worker, 20))
+@pytest.mark.parametrize("edited_rows", [range(3000), range(1000, 1200)])
+def test_edited_copy_stays_out_of_the_validation_of_later_rows(tmp_path, edited_rows):
+    write_days(tmp_path, "a.csv", range(3000))
+    with open_worker(tmp_path, "values") as worker:
+        trained = read_rows(worker.split, range(50))
+        for step_index, name, rows in [
+            (50, "b.csv", range(3000)),
+            (51, "c.csv", range(3000, 4000)),
+        ]:
+            write_days(tmp_path, name, rows, edited_rows)
+            apply_change(worker, step_index)
+    (tmp_path / "shard/a.csv").unlink()
+    for step_index in (60, 70):
+        write_days(tmp_path, f"{step_index}.csv", 100 * step_index + np.arange(500))
+        with open_worker(tmp_path, "values") as worker:
+            validated = apply_change(worker, step_index)
+        assert len(validated) > 100 and trained.isdisjoint(validated) and worker.events == []
+
+
+def test_files_of_one_day_that_expire_one_at_a_time_keep_the_validation(tmp_path):
+    for index in range(40):
+        write_days(tmp_path, f"{index}.csv", 125 * index + np.arange(125))
+        (tmp_path / f"shard/{index - 16}.csv").unlink(missing_ok=True)
+        with open_worker(tmp_path, "values") as worker:
+            validated = apply_change(worker, 10 * index)
+        assert worker.events == [] and len(validated) > 6 * min(index, 16)
 
 
 @pytest.mark.parametrize("identity", ["number", "values"])

@@ -80,6 +80,7 @@ def sign_amendment(
         shard_fingerprint=shard.fingerprint,
         shard_location=shard.location,
         row_digest=compute_row_digest(shard) if shard.row_count else "",
+        content_digest=shard.content_digest,
     )
     return dataclasses.replace(kit, signed_amendments=(*earlier, sign_document(authority, record)))
 

@@ -129,14 +129,14 @@ class RowIdentity(msgspec.Struct, frozen=True, omit_defaults=True):
         id_column: The normalized name of the identifier.
         is_required: Whether every file must have `id_column`, because the job names it.
         uses_values: Whether the features identify a row that has no identifier.
-        has_nested_numbers: Whether a smaller fraction withholds a subset of the numbered rows.
-            Releases up to 0.6.0 selected unrelated rows for each fraction.
+        has_common_fraction: Whether all workers withhold one fraction, so that a file which moves
+            keeps its roles. In jobs of 0.6.0 and earlier, it depends on the worker's row count.
     """
 
     id_column: str | None = None
     is_required: bool = False
     uses_values: bool = False
-    has_nested_numbers: bool = False
+    has_common_fraction: bool = False
 
     @property
     def uses_row_numbers(self) -> bool:

@@ -129,7 +129,7 @@ def choose_identity(
     )
     if config.id_column is not None:
         return RowIdentity(
-            normalize_name(config.id_column), True, uses_values, has_nested_numbers=True
+            normalize_name(config.id_column), True, uses_values, has_common_fraction=True
         )
     roles, columns = config.get_roles(), _find_identifying_columns(samples)
     unused = [name for name in columns if name not in encoding.get_column_names()]
@@ -140,7 +140,7 @@ def choose_identity(
         # Unlike all values together, a timestamp survives the edit of another column.
         *(name for name in timestamps if name in columns and uses_values),
     ]
-    return RowIdentity(next(iter(candidates), None), False, uses_values, has_nested_numbers=True)
+    return RowIdentity(next(iter(candidates), None), False, uses_values, has_common_fraction=True)
 
 
 def _find_identifying_columns(samples: Sequence[RowSample]) -> list[str]:

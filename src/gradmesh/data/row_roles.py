@@ -6,7 +6,7 @@ Stored jobs depend on this function. journal/validation-roles.md compares the al
 import itertools
 from collections.abc import Iterator, Sequence
 from dataclasses import replace
-from functools import cache, partial, reduce
+from functools import cache, partial
 
 import numpy as np
 from msgspec import Struct
@@ -25,24 +25,18 @@ from gradmesh.data.reader import encode_training_chunk, list_columns
 from gradmesh.data.row_identity import Hashes, hash_values, is_update_time
 from gradmesh.data.sources import ALL_TIMES, Source, TimeRange, count_group_rows, filter_chunk
 from gradmesh.data.time_window import read_source_chunks
+from gradmesh.data.values import parse_timestamps
 from gradmesh.kernels.hashing import generate_integers, mix_integers
 
 _Chunk = dict[str, Column]
-_GOLDEN_STEP = np.uint64(0x9E3779B97F4A7C15)
 
 
 class RowRoles(Struct, frozen=True):
-    """Withholds `fraction` of the rows, which `seed` selects.
-
-    Attributes:
-        max_fraction: If set, the withheld rows are a subset of those of any larger `fraction`
-            up to this one, also if they have only their numbers.
-    """
+    """Withholds `fraction` of the rows, which `seed` selects."""
 
     identity: RowIdentity
     fraction: float
     seed: int = 0
-    max_fraction: float | None = None
 
     def encode_file(
         self,
@@ -93,20 +87,15 @@ class RowRoles(Struct, frozen=True):
     def hash_withheld_rows(
         self, source: Source, encoding: FeatureEncoding, config: DataConfig
     ) -> Iterator[Hashes]:
-        """Yield a hash of the times and one of the features, for each withheld row with a time.
-
-        Without `config.time_column`, any timestamp may be that of the event, so all count.
-        """
-        names = [feature.name for feature in encoding.timestamp_features]
-        names = [name for name in names if not is_update_time(name)] or names
-        names = [normalize_name(config.time_column)] if config.time_column else names
-        selection = ColumnSelection(dict.fromkeys([*encoding.get_column_names(), *names]))
+        """Yield `hash_encoded_rows` and the bits of the times, for withheld rows with a time."""
+        names = list_event_times(encoding, config)
+        selection = ColumnSelection(dict.fromkeys([*list_columns(encoding, config), *names]))
         for chunk in read_source_chunks(source, selection, config):
-            hashes = _hash_features(chunk, encoding)
-            times = np.array([hash_values(chunk[name], "timestamp") for name in names])
-            time_hashes = reduce(lambda first, second: mix_integers(first) + second, times)
-            has_time = (times != keys.NULL_HASH).any(axis=0)
-            yield np.column_stack([time_hashes, hashes])[self._select_hashes(hashes) & has_time]
+            times = np.column_stack([parse_timestamps(chunk[name]) for name in names])
+            times[is_null := np.isnan(times)] = np.nan
+            hashes = hash_encoded_rows(encode_training_chunk(chunk, encoding, config))
+            is_withheld = self._select_hashes(_hash_features(chunk, encoding))
+            yield np.column_stack([hashes, times.view(np.uint64)])[is_withheld & ~is_null.all(1)]
 
     def _select_hashes(self, hashes: Hashes) -> NDArray[np.bool_]:
         draws = mix_integers(hashes ^ generate_integers(self.seed, 1))
@@ -165,17 +154,26 @@ class _RowNumbering:
 
     def _select_offsets(self, label: int, row_count: int) -> NDArray[np.intp]:
         """Return which of the next `row_count` rows with `label` are withheld."""
-        fraction, start = (
-            self._roles.max_fraction or self._roles.fraction,
-            self._label_counts[label],
-        )
+        fraction, start = self._roles.fraction, self._label_counts[label]
         self._label_counts[label] = stop = start + row_count
         blocks = np.arange(int(start * fraction), int(stop * fraction) + 1, dtype=np.uint64)
         salt = generate_integers(self._seed + 2 * self._roles.seed + label, 1)
-        # A golden-ratio sequence spreads the blocks of any smaller fraction evenly.
-        blocks = blocks[(blocks * _GOLDEN_STEP + salt) / 2.0**64 <= self._roles.fraction / fraction]
         numbers = ((blocks + mix_integers(blocks + salt) / 2.0**64) / fraction).astype(np.intp)
         return np.asarray(numbers[(numbers >= start) & (numbers < stop)] - start)
+
+
+def list_event_times(encoding: FeatureEncoding, config: DataConfig) -> list[str]:
+    """Without `config.time_column`, any timestamp may be that of the event, so all count."""
+    if config.time_column:
+        return [normalize_name(config.time_column)]
+    names = [feature.name for feature in encoding.timestamp_features]
+    return [name for name in names if not is_update_time(name)] or names
+
+
+def hash_encoded_rows(rows: Batch) -> Hashes:
+    """The label and the weight are omitted."""
+    words = np.hstack([rows.numeric.view(np.uint32), rows.categorical.view(np.uint32)])
+    return np.asarray(words @ generate_integers(0, words.shape[1]))
 
 
 def _hash_identifiers(column: Column, encoding: FeatureEncoding) -> Hashes:

@@ -48,7 +48,7 @@ from gradmesh.data.row_cache import (
     unpack_rows,
     unpack_weights,
 )
-from gradmesh.data.row_roles import RowRoles
+from gradmesh.data.row_roles import RowRoles, list_event_times
 from gradmesh.data.segments import SegmentPartition, StratifiedPartition, Stripes, plan_segments
 from gradmesh.data.shards import list_data_files
 from gradmesh.data.sources import Source
@@ -187,6 +187,10 @@ class ShardSampler:
         """As `needs_content_digests`, for rows that only their values identify."""
         identity = self._roles.identity if self._roles else RowIdentity()
         return identity.id_column is None and identity.uses_values and self._segment_count == 1
+
+    def count_sample_words(self) -> int:
+        """Return the 64-bit words that `hash_withheld_rows` has for each row."""
+        return 1 + len(list_event_times(self._encoding, self._config))
 
     def hash_withheld_rows(self, source: Source) -> bytes:
         assert self._roles is not None

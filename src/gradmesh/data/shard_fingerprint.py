@@ -12,6 +12,8 @@ from gradmesh.paths import suppress_absence
 
 _SAMPLE_FILE_COUNT = 4
 _SAMPLE_BYTES = 1 << 16
+_MAX_CONTENT_BYTES = 8 << 30
+_BLOCK_BYTES = 8 << 20
 
 
 class FileDigest(Struct, frozen=True, array_like=True):
@@ -36,6 +38,23 @@ def compute_shard_fingerprint(files: Sequence[DataFile]) -> ShardFingerprint:
             with suppress(ReadError):
                 digests += _compute_digests(files[index], [sizes[index]])
     return tuple(dict.fromkeys(digests))
+
+
+def compute_content_digest(files: Sequence[DataFile]) -> str:
+    """Identify the bytes of `files`, under any names. If they are large, a copy has another one."""
+    is_large, digests = sum(map(_get_size, files)) > _MAX_CONTENT_BYTES, []
+    for file in files:
+        digest = xxhash.xxh3_64(file.compute_table_digest().encode())
+        with translate_os_errors(file.path), suppress_absence():
+            if is_large:
+                status = file.path.stat()
+                digest.update(f"{status.st_size} {status.st_mtime_ns}".encode())
+            else:
+                with file.path.open("rb") as stream:
+                    while block := stream.read(_BLOCK_BYTES):
+                        digest.update(block)
+        digests.append(digest.digest())
+    return xxhash.xxh3_64_hexdigest(b"".join(sorted(digests)))
 
 
 def find_digests(files: Sequence[DataFile], digests: Collection[FileDigest]) -> set[FileDigest]:

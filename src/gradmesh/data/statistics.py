@@ -11,6 +11,7 @@ import msgspec
 import numpy as np
 
 from gradmesh.data.children import run_in_children
+from gradmesh.data.column_names import is_row_name
 from gradmesh.data.columns import ColumnSelection
 from gradmesh.data.config import DataConfig, normalize_name
 from gradmesh.data.data_file import DataFile
@@ -19,7 +20,11 @@ from gradmesh.data.key_text import normalize_keys
 from gradmesh.data.memo import Memo
 from gradmesh.data.profiling import ColumnKind, ColumnProfiler, ColumnStatistics
 from gradmesh.data.row_identity import RowSample, sample_rows
-from gradmesh.data.shard_fingerprint import ShardFingerprint, compute_shard_fingerprint
+from gradmesh.data.shard_fingerprint import (
+    ShardFingerprint,
+    compute_content_digest,
+    compute_shard_fingerprint,
+)
 from gradmesh.data.shard_id import ShardLocation, locate_shard
 from gradmesh.data.shards import list_data_files
 from gradmesh.data.sources import sample_sources
@@ -49,6 +54,7 @@ class ShardStatistics(msgspec.Struct, frozen=True, kw_only=True):
         sampled_row_count: If set, `columns` count only this many rows, and the other counts are
             estimates from those.
         label_weights: None without `data.weight_column`, and in files of 0.6.0 and earlier.
+        content_digest: See `compute_content_digest`. Empty if a column identifies the rows.
     """
 
     format_version: EncodingVersion = ENCODING_VERSION
@@ -62,6 +68,7 @@ class ShardStatistics(msgspec.Struct, frozen=True, kw_only=True):
     weight_sum: float = 0.0
     sampled_row_count: int | None = None
     label_weights: LabelWeights | None = None
+    content_digest: str = ""
 
     @property
     def positive_rate(self) -> float:
@@ -171,6 +178,8 @@ def compute_statistics(
         name: profilers[name].build_statistics(f"{path}: column {name!r}", config.bucket_limit)
         for name in sorted(profilers)
     }
+    sample = sample_rows(sources, config, list_column_kinds(columns))
+    is_identified = id_column or any(map(is_row_name, sample.identifying_columns))
     return ShardStatistics(
         path=str(path),
         row_count=round(scale * row_count),
@@ -179,9 +188,10 @@ def compute_statistics(
         label_weights=LabelWeights(sums, squared_sums, max_weight) if any(sums) else None,
         sampled_row_count=row_count if scale > 1 else None,
         columns=columns,
-        sample=sample_rows(sources, config, list_column_kinds(columns)),
+        sample=sample,
         fingerprint=compute_shard_fingerprint(list(files_with_rows.values())),
         location=locate_shard(path),
+        content_digest="" if is_identified else compute_content_digest(window_rows.list_files()),
     )
 
 

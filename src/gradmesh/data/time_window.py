@@ -67,6 +67,9 @@ class WindowRows(NamedTuple):
     newest_file: DataFile | None = None
     shard_row_count: int = 0
 
+    def list_files(self) -> list[DataFile]:
+        return list(dict.fromkeys(source.file for source in self.sources))
+
     def add_row_count(self, row_count: int) -> "WindowRows":
         """Report a window that a stray time or a gap has left almost empty."""
         if row_count >= min(_MIN_WINDOW_ROW_COUNT, _MIN_WINDOW_FRACTION * self.shard_row_count):

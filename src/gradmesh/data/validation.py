@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from gradmesh.data.batch import Batch, BatchSource, concatenate_batches, select_rows, slice_batch
-from gradmesh.data.edited_rows import RowSamples, update_samples
+from gradmesh.data.edited_rows import RowSamples, drop_excluded_rows, update_samples
 from gradmesh.data.growing_shard import GrowingShard, get_latest_sampler
 from gradmesh.data.row_cache import pack_rows, unpack_rows
 from gradmesh.data.sampler import ShardSampler
@@ -70,8 +70,11 @@ class ShardSplit:
         self._source = get_latest_sampler(self._shard)
         self._times = _get_times(self._source)
         record = self._create_record(self._source, self._saved_record)
-        is_inherited = store is None or store.has_inherited_roles or self._saved_record
-        self._use_record(record if is_inherited else record.revoke_trust())
+        self._has_original_roles = True
+        if store and not self._saved_record and isinstance(self._source, ShardSampler):
+            self._has_original_roles = store.has_original_roles(self._source)
+            record = record if store.has_inherited_roles(self._source) else record.revoke_trust()
+        self._use_record(record)
         if isinstance(shard, GrowingShard):
             shard.prepare_sampler = self._prepare_record
 
@@ -84,7 +87,7 @@ class ShardSplit:
             self._prepared = None
         if self._store and self._record is not self._saved_record:
             # Before its step 0, a worker has trained on no row.
-            if not self._saved_record and step_index and not self._store.has_original_roles:
+            if not self._saved_record and step_index and not self._has_original_roles:
                 self._use_record(self._record.revoke_trust())
             self._store.save_record(self._record)
             self._saved_record = self._record
@@ -122,16 +125,21 @@ class ShardSplit:
         if previous and previous == replace(previous, **fields):
             return previous
         samples, is_edited = update_samples(previous.samples if previous else RowSamples(), source)
-        record = replace(self._collect_rows(source), samples=samples, **fields)
+        record = replace(self._collect_rows(source, samples), samples=samples, **fields)
         if is_edited:
             return record.revoke_trust()
         return track_changes(previous, record, source) if previous else record
 
-    def _collect_rows(self, source: CountedSource) -> ValidationRecord:
+    def _collect_rows(
+        self, source: CountedSource, samples: RowSamples | None = None
+    ) -> ValidationRecord:
         batches = iterate_first_rows(source, self._scan_row_count)
         rows = concatenate_batches([select_rows(batch, _get_mask(batch)) for batch in batches])
         # `read_training_rows` trains on a shard that has no other rows.
-        content = pack_rows(rows).tobytes() if len(rows.labels) < source.row_count else b""
+        has_training_rows = len(rows.labels) < source.row_count
+        if samples and isinstance(source, ShardSampler):
+            rows = drop_excluded_rows(rows, samples, source)
+        content = pack_rows(rows).tobytes() if has_training_rows else b""
         return ValidationRecord(
             content,
             rows.numeric.shape[1],

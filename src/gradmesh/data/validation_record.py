@@ -5,6 +5,7 @@ for rows that have no other identity than their values, or their number in a fil
 """
 
 import logging
+from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -68,6 +69,8 @@ class ValidationRecord(Struct, frozen=True):
 
     @property
     def is_trusted(self) -> bool:
+        if self.samples.excluded and not self.rows:
+            return False
         return not (self.has_renumbered_rows and (self.has_removed_files or self.missing_files))
 
     @property
@@ -89,8 +92,8 @@ class ValidationStore:
 
     directory: Path
     write_event: EventWriter
-    has_original_roles: bool = True
-    has_inherited_roles: bool = True
+    has_original_roles: Callable[[ShardSampler], bool] = lambda _: True
+    has_inherited_roles: Callable[[ShardSampler], bool] = lambda _: True
 
     def load_record(self) -> ValidationRecord | None:
         """A damaged record counts as a lost one."""

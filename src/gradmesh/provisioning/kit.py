@@ -66,6 +66,13 @@ class Kit:
             return self.manifest.row_counts[index]
         return next(r.row_count for r in self.list_records() if r.amendment.member.index == index)
 
+    def get_content_digest(self, index: int) -> str:
+        """Return that of the shard with which a worker was provisioned or added."""
+        if index < len(self.manifest.content_digests):
+            return self.manifest.content_digests[index]
+        records = self.list_records()
+        return next(r.content_digest for r in records if r.amendment.member.index == index)
+
     def list_records(self) -> list[AmendmentRecord]:
         authority_pem = self.credentials.authority_pem
         return [verify_document(authority_pem, s, AmendmentRecord) for s in self.signed_amendments]

@@ -45,6 +45,7 @@ class Manifest(Struct, frozen=True, kw_only=True, dict=True):
         runs_all_rounds: As in `ProtocolSettings`. A run with a fault file sets it.
         initial_digest: That of the parameters from `model.initial`, which each kit has.
         row_digests: See `compute_row_digest`. Manifests of 0.4.0 and earlier have none.
+        content_digests: As in `ShardStatistics`. Manifests of 0.6.0 and earlier have none.
         loss_scale: The ratio of a custom model's validation loss to the log loss.
         owned_buckets: The result of `find_owned_buckets`, for a built-in model.
         has_private_inputs: Whether a numeric input varies mostly in one shard. It has no owner.
@@ -74,6 +75,7 @@ class Manifest(Struct, frozen=True, kw_only=True, dict=True):
     shard_locations: tuple[ShardLocation, ...] = ()
     initial_digest: bytes = b""
     row_digests: tuple[str, ...] = ()
+    content_digests: tuple[str, ...] = ()
     loss_scale: float = 1.0
     owned_buckets: tuple[bytes, ...] = ()
     has_private_inputs: bool = False
@@ -180,6 +182,7 @@ class AmendmentRecord(Struct, frozen=True, kw_only=True):
     shard_fingerprint: ShardFingerprint = ()
     row_digest: str = ""
     shard_location: ShardLocation = ShardLocation()
+    content_digest: str = ""
 
 
 class _SignedDocument(Struct):

@@ -209,6 +209,7 @@ def _create_manifest(
         row_counts=tuple(shard.row_count for shard in shards) or (0,) * len(members),
         shard_fingerprints=tuple(shard.fingerprint for shard in shards),
         row_digests=tuple(map(compute_row_digest, shards)),
+        content_digests=tuple(shard.content_digest for shard in shards),
         encoding=encoding,
         bucket_frequencies=merge_frequencies(shards, job.data, encoding),
         model_layout="",

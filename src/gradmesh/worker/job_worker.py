@@ -40,6 +40,7 @@ from gradmesh.provisioning.validation_split import (
     create_row_roles,
     find_role_row_count,
     has_inherited_roles,
+    has_original_roles,
     split_shard,
 )
 from gradmesh.threads import DaemonExecutor
@@ -150,8 +151,8 @@ def run_worker(
             store = ValidationStore(
                 state_directory,
                 event_log.write_event,
-                has_signed_files,
-                roles is None or has_inherited_roles(logged_kit, index, data_path),
+                partial(has_original_roles, logged_kit, index),
+                partial(has_inherited_roles, logged_kit, index, data_path),
             )
             initial = create_model() if manifest.initial_digest else None
             split = split_shard(manifest, shard, role_row_count, store) if roles else None
