@@ -86,7 +86,8 @@ class JobLog:
         if not self.plan.needs_gradients:
             return self.append_entry()
         indexes = self.membership.members.keys() - set(absent)
-        fields = {"rate": 1 - self.plan.position / self.settings.rounds} | fields
+        peak_rate = self.plan.overrides.get("training.learning_rate", 1)
+        fields = {"rate": peak_rate * (1 - self.plan.position / self.settings.rounds)} | fields
         factors = {i: factor for i, factor in self.plan.weight_factors.items() if i in indexes}
         factors = fields.pop("weight_factors", factors)
         mask, weight = encode_mask(create_mask(indexes)), sum(factors.get(i, 1) for i in indexes)

@@ -41,15 +41,50 @@ def test_a_returned_worker_has_its_weight_at_every_memory(start, length):
     assert compute_max_deviation(log, 5) < 0.02 and log.ledger.extension_rounds <= length
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="extensions at the lower rate")
-def test_a_worker_that_was_absent_before_a_lower_rate_has_its_weight_or_is_named():
-    log = JobLog(4)
-    log.append_rounds(800)
-    log.append_rounds(15, [1])
-    log.append_amendment("set", overrides={RATE: 0.01})
-    while not log.plan.is_final:
-        log.append_round(rate=0.01 * (1 - log.plan.position / 1000))
-    assert log.summarize_weights().missing_workers or compute_max_deviation(log, 1) < 0.02
+@pytest.mark.parametrize(
+    ("worker_count", "start", "length", "delay", "rate"),
+    [
+        (4, 800, 15, 0, 0.01),
+        (4, 0, 500, 0, 0.1),
+        (30, 300, 40, 0, 0.01),
+        (30, 220, 50, 10, 0.01),
+        (30, 60, 50, 55, 0.1),
+    ],
+)
+def test_an_absence_before_a_lower_rate_is_repaired(worker_count, start, length, delay, rate):
+    log = JobLog(worker_count)
+    log.append_rounds(start)
+    log.append_rounds(length, [1])
+    log.append_rounds(delay)
+    position = log.ledger.model.max_position
+    log.append_amendment("set", overrides={RATE: rate})
+    assert not log.finish_job().missing_workers
+    assert compute_max_deviation(log, 1) < 0.02
+    assert log.ledger.extension_rounds <= 2 * (length + delay)
+    rates = [step.rate for step in log.list_steps()]
+    assert min(rates[:position]) > rate >= max(rates[position + 1 :])
+
+
+@pytest.mark.parametrize(
+    ("action", "fields", "expected"),
+    [
+        ("set", {"overrides": {RATE: 0.3}}, [0.3] * 85),
+        ("restore", {"checkpoint_index": 100}, [0.1] * 100),
+        ("allow", {}, [None] * 5 + [0.5] * 20 + [0.1] * 60),
+    ],
+)
+def test_the_operator_changes_the_rate_of_repeated_steps_at_once(action, fields, expected):
+    log = JobLog(4, 200)
+    log.append_rounds(100)
+    for rate in (0.5, 0.1):
+        log.append_rounds(20, [1])
+        log.append_amendment("set", overrides={RATE: rate})
+    log.append_rounds(16)
+    assert (log.plan.position, log.ledger.overrides) == (115, {RATE: 0.1})
+    log.append_amendment(action, **fields)
+    log.updates.clear()
+    log.finish_job()
+    assert [item.overrides.get(RATE) for item in log.updates if item] == expected
 
 
 @pytest.mark.parametrize("absent_count", [100, 400])

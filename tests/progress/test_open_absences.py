@@ -12,7 +12,7 @@ from tests.optimizers.steps import create_config
 from tests.progress.logs import JobLog
 from tests.progress.test_deviations import compute_max_deviation
 from tests.protocol.cluster import apply_fault, create_simulator, run_to_position
-from tests.steering.test_ledger import RATE, create_continuous_log
+from tests.steering.test_ledger import create_continuous_log
 
 pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
 
@@ -38,15 +38,6 @@ def test_an_unnamed_worker_has_its_weight_at_a_long_memory_without_a_restore():
     log.append_rounds(570)
     log.append_rounds(18, [5], has_expired_rows=True)
     assert log.finish_job().missing_workers or compute_max_deviation(log, 5) <= 0.02
-
-
-def test_an_absence_before_a_much_lower_rate_is_repaired():
-    log = JobLog(4, 400)
-    log.append_rounds(200, [1])
-    log.append_amendment("set", overrides={RATE: 0.1})
-    while not log.plan.is_final:
-        log.append_round(rate=0.1 * (1 - log.plan.position / 400))
-    assert not log.summarize_weights().missing_workers
 
 
 def test_a_short_job_repairs_an_absence_without_a_restore():

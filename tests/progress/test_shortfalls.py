@@ -95,7 +95,7 @@ def test_the_expected_rounds_include_no_repair_for_dead_workers():
 @pytest.mark.parametrize(
     ("action", "overrides", "restore_count"),
     [
-        ("set", {RATE: 0.01}, 0),
+        ("set", {RATE: 0.01, "training.local_steps": 2}, 0),
         ("set", {"training.batch_size": 8}, 0),
         ("set", {"data.window": "1h"}, 0),
         ("set", {"training.rounds": 900}, 0),
@@ -117,7 +117,7 @@ def test_no_restore_crosses_a_change_of_rows_or_settings(action, overrides, rest
 
 def test_no_extension_is_made_at_a_rate_that_cannot_repair_the_absence():
     log = JobLog(4, 400)
-    log.append_rounds(280, [1])
+    log.append_rounds(280, [1], has_expired_rows=True)
     log.append_amendment("set", overrides={RATE: 0.01})
     while not log.plan.is_final:
         log.append_round(rate=0.01 * (1 - log.plan.position / 400))

@@ -1,5 +1,6 @@
 """Changed settings under faults, on the simulator."""
 
+import math
 import random
 
 import numpy as np
@@ -24,6 +25,7 @@ from tests.protocol.cluster import (
     run_until,
 )
 from tests.protocol.operations import amend_job, start_workers, stop_workers
+from tests.protocol.slow_jobs import create_training, get_model
 
 ROUNDS, RATE = "training.rounds", "training.learning_rate"
 TOPOLOGIES = SMALL_TOPOLOGIES | {"twenty": create_topology([10, 10])}
@@ -35,6 +37,30 @@ def change_job(simulator, action="set", overrides=None):
     amendment = Amendment(version, action, member, overrides=overrides or {})
     simulator.scenario.amendments.append((-1, amendment))
     simulator.step()
+
+
+def test_a_repair_repeats_the_steps_before_a_lower_rate_at_their_own_rate(monkeypatch):
+    steps, apply_step = {}, QuadraticLearner.apply_step
+
+    def record_step(learner, step):
+        steps.setdefault(step.position, set()).add(step.overrides.get(RATE))
+        apply_step(learner, step)
+
+    monkeypatch.setattr(QuadraticLearner, "apply_step", record_step)
+    simulator = create_simulator("flat", 200, training=create_training(200))
+    run_to_position(simulator, 60)
+    stop_workers(simulator, [3])
+    run_to_position(simulator, 100)
+    change_job(simulator, overrides={RATE: 5e-5})
+    run_to_position(simulator, 130)
+    start_workers(simulator, [3])
+    simulator.run_until_finished()
+
+    rates = [rate or 1 / 200 for position in range(200) for rate in steps[position]]
+    assert len(rates) == 200 and rates[99] > rates[130]
+    model = get_model(simulator)
+    assert model == pytest.approx((1 - math.prod(1 - x for x in rates)) / len(model), rel=1e-3)
+    assert simulator.audit().verdict == "passed"
 
 
 @pytest.mark.parametrize("topology", ["flat", "twenty", "chain"])

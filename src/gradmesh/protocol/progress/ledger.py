@@ -20,6 +20,23 @@ from gradmesh.protocol.wire.plans import PlannedCheckpoint, RoundPlan
 from gradmesh.protocol.wire.settings import Overrides, ProtocolSettings
 from gradmesh.protocol.wire.signatures import decode_statement
 
+RATE_KEY = "training.learning_rate"
+
+
+class EarlierRate(Struct, frozen=True):
+    """The learning rate until a `set`, and the model's progress at that `set`.
+
+    `overrides` has `RATE_KEY`, or is empty for the rate of the job file.
+    """
+
+    overrides: Overrides
+    step_count: int
+    max_position: int
+
+    def applies_to(self, model: ModelProgress) -> bool:
+        """A restore that discards an extension reaches the `set` in fewer steps."""
+        return model.step_count < self.step_count and model.max_position <= self.max_position
+
 
 class Ledger(Struct, kw_only=True, dict=True):
     """The state after one entry. Only `advance_ledger` assigns to it, before it returns it.
@@ -32,8 +49,8 @@ class Ledger(Struct, kw_only=True, dict=True):
         failed_index: The first entry whose sum is not that of its totals, or 0.
         failed_restore_version: The latest amendment whose checkpoint was not retained, or 0.
         restore_indexes: The checkpoints before departures, to which a repair may return.
-        min_restore_index: No repair returns to an earlier checkpoint, because rows or settings have
-            changed since.
+        min_restore_index: No repair returns to an earlier checkpoint, because rows or settings
+            other than the learning rate have changed since.
         restored_indexes: The checkpoint that each restore in the retained log has loaded.
         periodic_index: The newest checkpoint that serves to shorten the log, or the result.
         stripe_count: The size of the log since then.
@@ -51,6 +68,7 @@ class Ledger(Struct, kw_only=True, dict=True):
         has_result: Whether the model is final, certified or not.
         has_unverified_weights: Whether the log starts after steps whose contributors are unknown.
         overrides: Those of the amendments, and the rounds after a "finish". No restore undoes them.
+        earlier_rates: One for each `set` of the learning rate that a repair may cross.
     """
 
     model: ModelProgress
@@ -89,6 +107,7 @@ class Ledger(Struct, kw_only=True, dict=True):
     has_result: bool = False
     has_unverified_weights: bool = False
     overrides: Overrides = {}
+    earlier_rates: tuple[EarlierRate, ...] = ()
 
     @property
     def workers(self) -> Table:
@@ -98,6 +117,15 @@ class Ledger(Struct, kw_only=True, dict=True):
     def model_position(self) -> int:
         """It is below the plan's position if early stopping has returned to an earlier version."""
         return self.model.selected_position or self.model.position
+
+    @property
+    def step_overrides(self) -> Overrides:
+        """Those of the next step. One that a restore repeats has its former learning rate."""
+        for item in self.earlier_rates:
+            if item.applies_to(self.model):
+                others = {key: value for key, value in self.overrides.items() if key != RATE_KEY}
+                return others | item.overrides
+        return self.overrides
 
     @cached_property
     def plan(self) -> RoundPlan:
@@ -123,7 +151,7 @@ class Ledger(Struct, kw_only=True, dict=True):
             required_mask=decode_mask(self.required),
             weight_factors=self.weight_factors,
             restored_indexes=self.restored_indexes,
-            overrides=self.overrides,
+            overrides=self.step_overrides,
             is_final=self.has_result and self.snapshots[-1].certified is not None,
         )
 

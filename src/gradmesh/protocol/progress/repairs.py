@@ -162,6 +162,24 @@ class RepairPlanner:
             if has_missed.any() and self._is_restore_needed(saved, has_missed):
                 yield snapshot
 
+    def find_lost_restore_points(self, snapshots: Iterable[Snapshot]) -> set[int]:
+        """Return a restore point for each worker whose repayment no longer suffices."""
+        _, deviations = self._repayment.forecast_repayment(
+            self._settings.rounds - self._model.position
+        )
+        is_needy = self.is_claimant & (np.abs(deviations).max(axis=1) > WEIGHT_TOLERANCE)
+        indexes = set()
+        for snapshot in sorted(snapshots, key=lambda item: -item.index):
+            if snapshot.is_discarded or snapshot.index < self._ledger.min_restore_index:
+                continue
+            accounts = snapshot.model.accounts
+            is_served = accounts["missed_count"] < self._model.accounts["missed_count"]
+            is_served &= is_needy & (accounts["absent_count"] == 0)
+            if snapshot.certified and is_served.any():
+                indexes.add(snapshot.index)
+                is_needy &= ~is_served
+        return indexes
+
     def _select_restore(
         self, snapshots: Sequence[Snapshot], is_claimant: Flags, max_rounds: int
     ) -> Repair | None:

@@ -4,7 +4,7 @@ from msgspec.structs import replace
 
 from gradmesh.protocol.consensus.members import Amendment, Membership
 from gradmesh.protocol.progress.accounts import ModelProgress, discount_values
-from gradmesh.protocol.progress.ledger import Ledger
+from gradmesh.protocol.progress.ledger import RATE_KEY, EarlierRate, Ledger
 from gradmesh.protocol.progress.participation import Participation
 from gradmesh.protocol.wire.entries import RoundSum
 from gradmesh.protocol.wire.settings import Overrides, ProtocolSettings
@@ -14,8 +14,8 @@ ROUNDS_KEY = "training.rounds"
 _MAX_SPAN_FRACTION = 0.25
 # At a long memory, a worker's loss has risen by 2% only with ten times that deviation.
 _DEBT_DEVIATION_FACTOR = 0.1
-# Keys with these prefixes change no step.
-_NEUTRAL_KEY_PREFIXES = ("network.", "training.max_repair_ratio")
+# Keys with these prefixes change no step, or none that a restore repeats.
+_NEUTRAL_KEY_PREFIXES = ("network.", "training.max_repair_ratio", RATE_KEY)
 
 
 def resolve_overrides(ledger: Ledger, amendment: Amendment, initial: ProtocolSettings) -> Overrides:
@@ -32,6 +32,14 @@ def keeps_steps_repeatable(amendment: Amendment) -> bool:
     """Return whether earlier steps would have the same rows and settings after `amendment`."""
     is_neutral = all(key.startswith(_NEUTRAL_KEY_PREFIXES) for key in amendment.overrides)
     return is_neutral and amendment.action not in ("update", "finish")
+
+
+def record_earlier_rate(ledger: Ledger) -> tuple[EarlierRate, ...]:
+    """Return `Ledger.earlier_rates` for a new rate that applies from the next step on."""
+    model, overrides = ledger.model, ledger.step_overrides
+    overrides = {key: value for key, value in overrides.items() if key == RATE_KEY}
+    passed = (item for item in ledger.earlier_rates if not item.applies_to(model))
+    return *passed, EarlierRate(overrides, model.step_count, model.max_position)
 
 
 def is_job_over(ledger: Ledger, membership: Membership) -> bool:

@@ -9,7 +9,7 @@ from gradmesh.protocol.consensus.members import Amendment, Membership
 from gradmesh.protocol.progress import churn, participation, retention, steering, stopping
 from gradmesh.protocol.progress.accounts import ModelProgress, amend_accounts, record_step
 from gradmesh.protocol.progress.balance import balance_factors
-from gradmesh.protocol.progress.ledger import Ledger, RestoreUpdate, StepUpdate
+from gradmesh.protocol.progress.ledger import RATE_KEY, Ledger, RestoreUpdate, StepUpdate
 from gradmesh.protocol.progress.participation import WORKER_TYPE, Participation, is_small_job
 from gradmesh.protocol.progress.repairs import RepairPlanner
 from gradmesh.protocol.progress.repayment import RepaymentPlanner
@@ -52,6 +52,7 @@ class _TransitionBuilder:
         self._parent, self._index, self._initial_settings = parent, header.index, settings
         self._settings, self._membership = settings.apply_overrides(parent.overrides), membership
         self._ledger = replace(parent, contributors=b"")
+        self._rate = parent.step_overrides.get(RATE_KEY, settings.learning_rate)
         self._workers = copy_table(parent.worker_bytes, WORKER_TYPE)
         self._snapshots = {item.index: item for item in parent.snapshots}
         self._update: StepUpdate | RestoreUpdate | None = None
@@ -81,12 +82,13 @@ class _TransitionBuilder:
             self._change_settings(amendment)
         if not steering.keeps_steps_repeatable(amendment):
             self._prevent_restores()
+            ledger.earlier_rates = ()
         if amendment.action != "restore":
             return
         snapshot = self._snapshots.get(amendment.checkpoint_index)
         is_final = ledger.has_result and self._parent.plan.is_final
         if snapshot and snapshot.certified and not is_final:
-            ledger.has_result = False
+            ledger.has_result, ledger.earlier_rates = False, ()
             self._prevent_restores()
             self._restore_snapshot(
                 snapshot, f"for the operator's restore of round {snapshot.round}"
@@ -106,13 +108,16 @@ class _TransitionBuilder:
 
     def _change_settings(self, amendment: Amendment) -> None:
         ledger, previous, overrides = self._ledger, self._settings, self._ledger.overrides
+        if RATE_KEY in amendment.overrides:
+            ledger.earlier_rates = steering.record_earlier_rate(ledger)
         self._set_overrides(steering.resolve_overrides(ledger, amendment, self._initial_settings))
-        ratio = self._settings.learning_rate / previous.learning_rate
-        ledger.model = steering.scale_peak_rate(ledger.model, ratio)
-        for index, item in self._snapshots.items():
-            self._snapshots[index] = replace(
-                item, model=steering.scale_peak_rate(item.model, ratio)
-            )
+        self._update_rate()
+        is_repairable = ledger.is_strict and not (previous.is_continuous or ledger.has_result)
+        if is_repairable and self._settings.learning_rate < previous.learning_rate:
+            # The repayment of an absence was planned at the higher rate.
+            planner = self._create_planner(self._workers["is_member"])
+            indexes = planner.find_lost_restore_points(self._snapshots.values())
+            ledger.restore_indexes = tuple(sorted(indexes.union(ledger.restore_indexes)))
         if ledger.has_result and self._settings.rounds > previous.rounds:
             ledger.has_result = False
             if previous.validation_rounds:
@@ -124,6 +129,19 @@ class _TransitionBuilder:
         changes = [f"{k} = {v}" for k, v in ledger.overrides.items() if overrides.get(k) != v]
         message = f"from round {ledger.round} on: {', '.join(changes) or 'no change'}"
         self._events.append(Log("settings", message))
+
+    def _update_rate(self) -> None:
+        """Follow the next step's peak rate, which a `set` or a repetition of steps changes."""
+        ledger, previous_rate = self._ledger, self._rate
+        self._rate = ledger.step_overrides.get(RATE_KEY, self._initial_settings.learning_rate)
+        if (ratio := float(self._rate) / float(previous_rate)) == 1:
+            return
+        ledger.model = steering.scale_peak_rate(ledger.model, ratio)
+        for index, item in self._snapshots.items():
+            model = steering.scale_peak_rate(item.model, ratio)
+            self._snapshots[index] = replace(item, model=model)
+        self._has_new_snapshots = True
+        self._invalidate_totals()
 
     def _set_overrides(self, overrides: Overrides) -> None:
         self._ledger.overrides = overrides
@@ -167,6 +185,7 @@ class _TransitionBuilder:
                 ledger.expected_repair_rounds = self._count_repair_rounds(is_live)
 
     def create_transition(self) -> Transition:
+        self._update_rate()
         ledger, settings, workers = self._ledger, self._settings, self._workers
         position, is_running = ledger.model.position, not ledger.has_result
         ledger.expected_repair_rounds *= is_running
@@ -370,7 +389,8 @@ class _TransitionBuilder:
             absent_shards = tuple(workers["shard_index"][is_absent].tolist())
             participation.record_absences(workers, parts.is_absent, ledger.round, settings)
         factors = {int(workers["shard_index"][i]): x for i, x in round_sum.weight_factors.items()}
-        self._update = StepUpdate(ledger.model.position, absent_shards, ledger.overrides, factors)
+        overrides = ledger.step_overrides
+        self._update = StepUpdate(ledger.model.position, absent_shards, overrides, factors)
         ledger.contributors = round_sum.contributors
         ledger.round += 1
         ledger.model_number += 1

@@ -29,6 +29,10 @@ from gradmesh.verification.history.fingerprints import decode_tables, decode_val
 from gradmesh.verification.history.formats import EntryId, Header, Vector, decode_record
 from gradmesh.verification.history.recorder import Recorder
 
+_RATE_KEY = "training.learning_rate"
+# A repair repeats no step across other amendments than these, and changes of the rate or network.
+_REPEATABLE_ACTIONS = ("add", "remove", "revoke", "allow", "waive", "set")
+
 
 @dataclass(slots=True)
 class LogArchive:
@@ -52,22 +56,39 @@ class LogArchive:
             lineage.append(entry)
         states, model = [learner.save_state()], learner.get_parameters()
         yield lineage[-1][0].parent, _encode_state(states[0])
-        overrides, max_positions = Overrides(), [0]
+        overrides, max_positions, step_counts = Overrides(), [0], [0]
+        # The step count and the highest position at each change of the rate, and the former values.
+        changes: list[tuple[int, int, Overrides]] = []
+
+        def find_overrides() -> Overrides:
+            for step_count, position, former in changes:
+                if step_counts[-1] < step_count and max_positions[-1] <= position:
+                    others = {key: value for key, value in overrides.items() if key != _RATE_KEY}
+                    return others | {key: former[key] for key in former.keys() & {_RATE_KEY}}
+            return overrides
+
         for (header, vector), (child, _) in pairwise(reversed(lineage)):
             first, last = (term // TERMS_PER_VERSION for term in (header.parent[0], header.term))
             for amendment in amendments[first:last]:
-                overrides = _apply_amendment(overrides, amendment, max_positions[-1], settings)
-            max_position = max_positions[
-                -1 if child.plan.restored_index is None else child.plan.restored_index
-            ]
-            max_positions.append(max(max_position, child.plan.position))
+                step_count, position, former = step_counts[-1], max_positions[-1], find_overrides()
+                keys = {key for key in amendment.overrides if not key.startswith("network.")}
+                if keys - {_RATE_KEY} or amendment.action not in _REPEATABLE_ACTIONS:
+                    changes = []
+                elif keys:
+                    changes = [c for c in changes if c[0] <= step_count or c[1] < position]
+                    changes.append((step_count, position, former))
+                overrides = _apply_amendment(overrides, amendment, position, settings)
+            step_overrides = find_overrides()
+            source = -1 if child.plan.restored_index is None else child.plan.restored_index
+            max_positions.append(max(max_positions[source], child.plan.position))
+            step_counts.append(step_counts[source] + (child.plan.round > header.plan.round))
             if child.plan.restored_index is not None:
                 learner.load_state(states[child.plan.restored_index])
             elif child.plan.round > header.plan.round:
                 assert vector and header.round_sum
                 weight, position = header.round_sum.weight, child.plan.position - 1
                 step = _decode_step(vector, weight, position, model)
-                learner.apply_step(replace(step, overrides=overrides))
+                learner.apply_step(replace(step, overrides=step_overrides))
             states.append(learner.save_state())
             yield child.parent, _encode_state(states[-1])
 
