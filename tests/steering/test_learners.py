@@ -9,6 +9,7 @@ import pytest
 
 from gradmesh.client.report import evaluate_holdout
 from gradmesh.data.batch import Batch
+from gradmesh.data.config import DataConfig
 from gradmesh.optimizers.config import TrainingConfig
 from gradmesh.optimizers.schedule import compute_learning_rate
 from gradmesh.protocol import MAX_ROUNDS, GradientTask, LearnerState, ProtocolSettings, Step
@@ -19,6 +20,8 @@ from gradmesh.training.learner import create_learner
 from gradmesh.training.mlp import MlpTrainer
 from gradmesh.training.moving_average import get_average
 from gradmesh.worker.job_worker import create_checked_trainer, create_sampler, create_worker_learner
+from gradmesh.worker.shard_learner import ShardLearner
+from tests.data.splits import open_worker, write_rows
 
 
 class RecordingTrainer:
@@ -53,37 +56,38 @@ def take_steps(learner, positions, overrides=None):
         learner.apply_step(Step(np.ones(2, np.float32), position, 0, overrides=overrides or {}))
 
 
-@pytest.mark.parametrize(
-    ("batch_size", "starts", "cursor"), [(3, [40, 44], 12), (8, [40, 48], 14), (9, [40, 52], 16)]
-)
-def test_a_changed_batch_has_its_size_and_repeats_no_row(batch_size, starts, cursor):
-    (learner, trainer), overrides = create_recording_learner(), {"training.batch_size": batch_size}
-    settings = ProtocolSettings(rounds=9, local_steps=2, batch_size=4).apply_overrides(overrides)
-    task = GradientTask(10, settings.local_steps, 0, overrides=overrides)
-    assert learner.compute_gradient(task).next_step_index == 10 + settings.local_steps == cursor
-    for rows, start in zip(trainer.batches, starts, strict=True):
-        assert len(rows) == len(set(rows) & set(range(start, start + starts[1] - 40))) == batch_size
+def read_changed_batches(tmp_path, row_count, first_size, batch_size, cursor, minibatch_count):
+    """Return the rows of each minibatch of a gradient, and the cursor after it."""
+    write_rows(tmp_path, "a.parquet", range(row_count))
+    overrides, trainer = {"training.batch_size": batch_size}, RecordingTrainer()
+    settings = ProtocolSettings(rounds=9, local_steps=minibatch_count, batch_size=first_size)
+    task = GradientTask(
+        cursor, settings.apply_overrides(overrides).local_steps, 0, overrides=overrides
+    )
+    with open_worker(tmp_path, "identifier", first_size) as worker:
+        learner = create_learner(trainer, worker.shard, 1.0, TrainingConfig(batch_size=first_size))
+        gradient = ShardLearner(learner, worker.shard, DataConfig(shards=())).compute_gradient(task)
+    return trainer.batches, gradient.next_step_index
+
+
+@pytest.mark.parametrize(("batch_size", "cursor"), [(3, 14), (8, 16), (9, 18)])
+def test_a_changed_batch_has_its_size_and_repeats_no_row(tmp_path, batch_size, cursor):
+    batches, next_cursor = read_changed_batches(tmp_path, 100, 4, batch_size, 12, 2)
+    assert next_cursor == cursor and list(map(len, batches)) == [batch_size] * 2
+    assert len(set(np.ravel(batches))) == 2 * batch_size
 
 
 @pytest.mark.parametrize("batch_size", [1, 3, 6])
-def test_a_changed_batch_weights_the_rows_of_a_small_shard_equally(batch_size):
-    trainer, source = (
-        RecordingTrainer(),
-        SimpleNamespace(read_batch=lambda _: read_numbered_rows(0)),
-    )
-    learner = create_learner(trainer, source, 1.0, TrainingConfig(batch_size=4))
-    learner.compute_gradient(
-        GradientTask(0, 4000, 0, overrides={"training.batch_size": batch_size})
-    )
-    rows = np.ravel(trainer.batches).astype(int)
-    assert np.bincount(rows, minlength=4) / len(rows) == pytest.approx([0.25] * 4, abs=0.025)
+def test_a_changed_batch_weights_the_rows_of_a_small_shard_equally(tmp_path, batch_size):
+    batches, _ = read_changed_batches(tmp_path, 4, 4, batch_size, 0, 40)
+    assert np.bincount(np.ravel(batches).astype(int)).tolist() == [10 * batch_size] * 4
 
 
-@pytest.mark.xfail(strict=True, reason="a cursor counts minibatches of the first size")
-def test_a_changed_batch_skips_no_row():
-    learner, trainer = create_recording_learner()
-    learner.compute_gradient(GradientTask(0, 4, 0, overrides={"training.batch_size": 3}))
-    assert sorted(np.ravel(trainer.batches)) == list(range(12))
+@pytest.mark.parametrize("batch_size", [3, 7, 10, 35])
+def test_a_changed_batch_skips_no_row(tmp_path, batch_size):
+    cursor = 2 * (210 // batch_size) * -(-batch_size // 4)
+    batches, _ = read_changed_batches(tmp_path, 210, 4, batch_size, cursor, 210 // batch_size)
+    assert sorted(np.ravel(batches)) == list(range(210))
 
 
 def test_a_step_has_the_rate_of_a_job_with_the_changed_keys():

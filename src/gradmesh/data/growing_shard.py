@@ -99,6 +99,7 @@ class GrowingShard:
         self._path = path = find_object(path) or path
         self._create_sampler = create_sampler
         self._config = config
+        self._batch_size: int | None = None
         self._cache_directory = cache_directory
         self._write_event = write_event
         self._history = FileHistory(state_directory / _HISTORY_FILE_NAME, replay_step_count)
@@ -157,6 +158,9 @@ class GrowingShard:
         """Apply another window or label delay from the next `read_batch` and the next scan on."""
         self._config = config
 
+    def update_batch_size(self, batch_size: int) -> None:
+        self._batch_size = batch_size
+
     def extend_replay(self, step_count: int) -> None:
         """Raise `replay_step_count`, because a round has more steps than it had."""
         self._history.replay_step_count = max(self._history.replay_step_count, step_count)
@@ -189,7 +193,7 @@ class GrowingShard:
             if self._config:
                 self._selection.sampler.update_config(self._config)
                 self.get_latest_sampler().update_config(self._config)
-            return self._selection.sampler.read_batch(step_index)
+            return self._read_current_batch(self._selection.sampler)
         except GradmeshError as error:
             with self._lock:
                 selection = self._latest_selection
@@ -244,6 +248,11 @@ class GrowingShard:
         if self._thread:
             self._thread.join()
         self._close_selections()
+
+    def _read_current_batch(self, sampler: ShardSampler) -> Batch:
+        if self._batch_size:
+            sampler.update_batch_size(self._batch_size)
+        return sampler.read_batch(self._step_index)
 
     def _prepare_next_selection(self) -> None:
         accepted_files = self._history.get_files()
@@ -377,10 +386,10 @@ class GrowingShard:
                     config=self._config,
                 )
                 cleanup.callback(sampler.close)
-                sampler.read_batch(self._step_index)
+                self._read_current_batch(sampler)
                 if is_scan:
                     self.prepare_sampler(sampler)
-                    sampler.read_batch(self._step_index)
+                    self._read_current_batch(sampler)
             except GradmeshError:
                 cleanup.close()
                 shutil.rmtree(cache_directory, ignore_errors=True)

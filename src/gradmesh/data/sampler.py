@@ -122,7 +122,7 @@ class ShardSampler:
             unpack_rows, numeric_count=encoding.numeric_count, has_roles=bool(roles)
         )
         self._width = encoding.numeric_count + encoding.categorical_count + 1
-        self._batch_size = batch_size
+        self._batch_size = self._changed_batch_size = batch_size
         self._seed = seed
         self._cache_directory = cache_directory
         self._max_row_count = max(memory_bytes // (4 * self._width), batch_size)
@@ -140,22 +140,28 @@ class ShardSampler:
             self._cancellation.clear()
             self._load_shard(config, self, may_fork=False)
 
-    def read_batch(self, step_index: int, *, splits_rows: bool = True) -> Batch:
+    def update_batch_size(self, batch_size: int) -> None:
+        """Give `batch_size` rows to each group of as many steps as it needs of the first size."""
+        self._changed_batch_size = batch_size
+
+    def read_batch(self, step_index: int, *, is_training: bool = True) -> Batch:
         """Return the minibatch for `step_index`: the whole shard if it has too few rows.
 
-        With `splits_rows`, it also has copies of heavy rows, which share their weights.
+        With `is_training`, it follows `update_batch_size`, and also has copies of heavy rows,
+        which share their weights.
         """
-        if self.row_count <= self._batch_size and isinstance(rows := self._all_rows, np.ndarray):
+        size = self._changed_batch_size if is_training else self._batch_size
+        stride = -(-size // self._batch_size)
+        position, stop = step_index * size // stride, (step_index + 1) * size // stride
+        if self.row_count <= size / stride and isinstance(rows := self._all_rows, np.ndarray):
             return self._unpack_rows(rows, mean_weight=self._get_mean_weight(rows))
-        position = step_index * self._batch_size
-        stop = position + self._batch_size
-        parts = []
+        row_count, parts = stop - position, []
         while position < stop:
             window = self._windows.get_part(position)
             start = position - window.positions.start
             position = min(stop, window.positions.stop)
             selection: slice | NDArray[np.int64] = slice(start, position - window.positions.start)
-            if copies := splits_rows and window.copies:
+            if copies := is_training and window.copies:
                 selection, copy_counts = copies.list_rows(start, position - window.positions.start)
             order = window.order[selection]
             parts.append(
@@ -166,7 +172,7 @@ class ShardSampler:
         batch = parts[0] if len(parts) == 1 else concatenate_batches(parts)
         if (weights := batch.weights) is not None:
             # A trainer takes the mean over the rows.
-            weights *= len(weights) / self._batch_size
+            weights *= len(weights) / row_count
         return batch
 
     def find_sample_step(self, row_count: int) -> int:

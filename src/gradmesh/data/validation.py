@@ -171,7 +171,7 @@ def iterate_first_rows(source: CountedSource, max_row_count: int) -> Iterator[Ba
     start, read_batch = 0, source.read_batch
     if isinstance(source, ShardSampler):
         start = source.find_sample_step(remaining_count)
-        read_batch = partial(source.read_batch, splits_rows=False)
+        read_batch = partial(source.read_batch, is_training=False)
     for batch in map(read_batch, itertools.count(start)):
         if len(batch.labels) >= remaining_count:
             yield slice_batch(batch, slice(remaining_count))

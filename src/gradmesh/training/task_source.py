@@ -1,14 +1,14 @@
 """Gives a learner minibatches with the size and the labels that its current task specifies.
 
-Cursors keep counting minibatches of the job's first size, so they only rise, and no row is read
-twice. A new minibatch is a random sample of the rows of as many of those as it needs.
+Cursors keep counting minibatches of the job's first size, so they only rise. A larger minibatch
+takes several of them, among which `ShardSampler.update_batch_size` divides its rows.
 """
 
 from dataclasses import replace
 
 import numpy as np
 
-from gradmesh.data.batch import Batch, BatchSource, concatenate_batches, slice_batch
+from gradmesh.data.batch import Batch, BatchSource, concatenate_batches
 from gradmesh.protocol import Gradient, GradientTask, Learner, Step
 
 
@@ -17,24 +17,18 @@ class TaskSource:
 
     def __init__(self, batch_source: BatchSource, batch_size: int) -> None:
         self._batch_source = batch_source
-        self._initial_size = self._size = batch_size
+        self._initial_size = batch_size
         self._cursor, self._stride = 0, 1
         self._has_zero_labels = False
 
     def start_reading(self, call: GradientTask | Step) -> None:
-        self._size = int(call.overrides.get("training.batch_size", self._initial_size))
-        self._cursor, self._stride = call.step_index, -(-self._size // self._initial_size)
+        size = int(call.overrides.get("training.batch_size", self._initial_size))
+        self._cursor, self._stride = call.step_index, -(-size // self._initial_size)
 
     def read_batch(self, step_index: int) -> Batch:
-        if self._size == self._initial_size:
-            batch = self._batch_source.read_batch(step_index)
-        else:
-            indexes = range(self._find_cursor(step_index), self._find_cursor(step_index + 1))
-            batches = [self._batch_source.read_batch(index) for index in indexes]
-            batch = concatenate_batches(batches)
-            # A shard that fits in one minibatch is not shuffled.
-            order = np.random.default_rng(indexes.start).permutation(len(batch.labels))
-            batch = slice_batch(batch, np.sort(order[: self._size]))
+        indexes = range(self._find_cursor(step_index), self._find_cursor(step_index + 1))
+        batches = [self._batch_source.read_batch(index) for index in indexes]
+        batch = batches[0] if self._stride == 1 else concatenate_batches(batches)
         return (
             replace(batch, labels=np.zeros_like(batch.labels)) if self._has_zero_labels else batch
         )

@@ -57,7 +57,7 @@ from gradmesh.worker.model_output import MODEL_FILE_NAME, save_trained_model
 from gradmesh.worker.process import run_learner
 from gradmesh.worker.publication import TrainedModel
 from gradmesh.worker.scoring_learner import ScoringLearner
-from gradmesh.worker.shard_learner import MAX_UNAPPLIED_ROUNDS, ShardLearner
+from gradmesh.worker.shard_learner import MAX_UNAPPLIED_ROUNDS, ShardLearner, follow_batch_size
 from gradmesh.worker.shard_monitor import ShardMonitor
 
 _CACHE_DIRECTORY_NAME = "cache"
@@ -132,6 +132,7 @@ def run_worker(
             if isinstance(shard, GrowingShard):
                 settings = manifest.create_protocol_settings().apply_overrides(membership.overrides)
                 shard.extend_replay(MAX_UNAPPLIED_ROUNDS * settings.local_steps)
+            follow_batch_size(shard, membership.overrides)
             # A shard that does not fit the encoding must fail before the worker joins.
             shard.read_batch(step_index)
             row_count, sampler = kit.get_row_count(index), get_latest_sampler(shard)

@@ -73,6 +73,7 @@ class ShardLearner(LearnerWrapper):
             )
             self._config = config
             shard.update_config(config)
+        follow_batch_size(shard, task.overrides)
         if isinstance(shard, GrowingShard):
             shard.extend_replay(MAX_UNAPPLIED_ROUNDS * task.step_count)
         gradient = self._learner.compute_gradient(task)
@@ -105,6 +106,11 @@ class ShardLearner(LearnerWrapper):
             files = self._monitor.get_file_sample(sampler)
         newest_time = sampler.window_rows.newest_time
         return WorkerReport(index, round_number, newest_time, quality, sampler.row_count, files)
+
+
+def follow_batch_size(shard: ShardSampler | GrowingShard, overrides: Overrides) -> None:
+    if batch_size := overrides.get("training.batch_size"):
+        shard.update_batch_size(int(batch_size))
 
 
 def add_rejected_files(status: WorkerStatus, learner: Learner) -> WorkerStatus:
