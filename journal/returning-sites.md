@@ -14,7 +14,7 @@ A trace of 900 real workers then showed the same causes, and the last three of t
 | A worker counted as lagging only by its own log, which grows one entry at a time. So the leader waited for the whole catch-up | The newest certified header overtakes the entries. A worker that its step lacks is lagging until it has applied it |
 | It computed a gradient between two old entries, and pushed its last total for each. Those pushes were omitted, so it left its parent | It neither computes nor votes before that header |
 | Its first parent was suspected at once, for the time in which it had none | That timeout starts with the parent |
-| The site had requested a view change during the cut. Each entry that omitted it then counted as proof against the leader | Those requests count after as many entries as the workers have missed, once in a term |
+| The site had requested a view change during the cut. Each entry that omitted it then counted as proof against the leader | The leader [hands over](leader-omitted-a-site-for-longer.md) before that entry |
 | A head that is a co-signer asked for the inputs of proposals that it could not check yet, on the link of its entries | It asks only for those of its own round |
 | No round expected the site, so its head sent its own push at once, and the site stayed late by its first delay | The head waits for its children, and the leader up to half a link timeout |
 | The leader waited a whole further round for a subtree that it had lost | It waits a link timeout |
@@ -64,4 +64,4 @@ A shorter wait would omit a healthy site, which costs a repair.
 - **The job's index as a plain number.** An ancestor could then keep a subtree from its gradients, and no omission would be noticed. Only a certified header counts, and only in its term.
 - **A repair for the head alone.** The head catches up first, so the job may repair before the site is back, and again afterwards. I expected that to cost rounds, but the steps between are repeated either way.
 
-**Cost.** A hostile leader of a large model can omit more than `f` workers for twice as long before it is replaced, and after a long real absence until its term ends. A worker whose head is alive but has no path waits one to three link timeouts longer for another parent.
+**Cost.** A worker whose head is alive but has no path waits one to three link timeouts longer for another parent.

@@ -6,7 +6,7 @@ from itertools import pairwise
 import pytest
 from msgspec.structs import replace
 
-from gradmesh.protocol import decode_mask, decode_packet, encode_packet
+from gradmesh.protocol import create_mask, decode_mask, decode_packet, encode_packet
 from gradmesh.protocol.wire.entries import SignedHeader
 from gradmesh.protocol.wire.messages import Entries, Submission, TermCertificate, VectorCopy
 from gradmesh.simulation.bandwidth import BandwidthModel
@@ -186,3 +186,22 @@ def test_a_handover_after_a_long_round_reports_no_lost_quorum():
     while find_newest_node(simulator).roles.term < term + 3:
         simulator.queue.run_for(0.02)
         assert "quorum" not in {node.wait_reason for node in list_nodes(simulator)}
+
+
+@pytest.mark.parametrize(("outage_seconds", "max_entry_count"), [(0, 9), (20, 3)])
+def test_a_tampered_leader_is_replaced_as_soon_as_the_site_that_it_omits_has_asked(
+    outage_seconds, max_entry_count
+):
+    """A leaf asks after six omissions, and a site that is cut off has asked before its return."""
+    simulator = start_job()
+    roles, site = simulator.workers[find_leader(simulator)].node.roles, find_remote_site(simulator)
+    receive_push, poll, mask = roles.inbox.receive_push, roles.leader.poll, create_mask(site)
+    roles.watchdog.must_hand_over = lambda _: False
+    roles.inbox.receive_push = lambda push: push.sender in site or receive_push(push)
+    roles.leader.poll = lambda subtree, *times: poll(subtree._replace(lagging_mask=mask), *times)
+    apply_fault(simulator, Partition(workers=site), outage_seconds)
+    first_index = get_head_index(simulator)
+
+    run_until(simulator, lambda: find_newest_node(simulator).state.entry.term > roles.term)
+
+    assert 1 < get_head_index(simulator) - first_index <= max_entry_count

@@ -1,9 +1,7 @@
 """When a worker leaves a parent that answers its probes, and when a term ends early."""
 
 import math
-import statistics
 from collections import deque
-from collections.abc import Sequence
 from functools import reduce
 from operator import and_
 
@@ -11,7 +9,7 @@ from gradmesh.protocol.consensus.terms import Election
 from gradmesh.protocol.overlay.routes import Router
 from gradmesh.protocol.overlay.timeouts import Timeouts
 from gradmesh.protocol.wire.entries import EntryId, Header
-from gradmesh.protocol.wire.masks import decode_mask, list_indexes
+from gradmesh.protocol.wire.masks import decode_mask
 from gradmesh.protocol.wire.settings import NetworkConfig
 
 # A worker waits longer than its parent does, because the omitting worker may be above both.
@@ -41,8 +39,7 @@ class Watchdog:
         self._router = router
         self._timeouts = timeouts
         self._network = network
-        self._omission_count = self._entry_count = 0
-        self._max_entry_count = math.inf
+        self._omission_count = self._entry_count = self._omitted_mask = 0
         self._has_timed_out = False
         self._stranded_masks = deque([0], maxlen=_STRANDED_TICK_COUNT)
         self._suspected_at = self._behind_at = -math.inf
@@ -52,18 +49,11 @@ class Watchdog:
         timeouts.start_term()
 
     def check_entry(
-        self,
-        header: Header,
-        present_mask: int,
-        required_mask: int,
-        voted_rounds: Sequence[int],
-        *,
-        has_pushed: bool,
+        self, header: Header, present_mask: int, required_mask: int, *_: object, has_pushed: bool
     ) -> None:
         """Notice a parent that drops this worker's pushes, and a leader that omits or stays.
 
         A worker in `required_mask` is named if the next entry omits it too, so it leaves at once.
-        `voted_rounds` has the round of each worker's latest vote, if entries are large.
         """
         election, roster = self._election, self._election.roster
         if header.round_sum:
@@ -77,20 +67,15 @@ class Watchdog:
         voter_mask = decode_mask(header.voters)
         # A worker whose late total is in the sum has not been omitted.
         contributors = header.round_sum.contributors if header.round_sum else b""
-        omitted_mask = ~(voter_mask | decode_mask(contributors))
+        self._omitted_mask = ~(voter_mask | decode_mask(contributors))
         if voter_mask >> self._index & 1:
             self._omission_count = max(0, self._omission_count - 1)
-        elif omitted_mask >> self._index & 1:
+        elif self._omitted_mask >> self._index & 1:
             self._omission_count += has_pushed
             if has_pushed and required_mask >> self._index & 1:
                 self._router.suspect_parent(has_omitted=True)
         is_faulty = self._entry_count > 2 * self._network.reroute_rounds + _SPARE_ENTRY_COUNT
-        if (mask := election.request_mask & omitted_mask).bit_count() > roster.attacker_count:
-            # A site that was cut off has asked too. It gets the length of its absence to catch up.
-            rounds = [voted_rounds[i] for i in list_indexes(mask) if i < len(voted_rounds)]
-            absent_count = header.plan.round - statistics.median_high(rounds) if rounds else 0
-            self._max_entry_count = min(self._max_entry_count, self._entry_count + absent_count)
-            is_faulty |= self._entry_count >= self._max_entry_count
+        is_faulty |= self._has_omitted_requesters()
         if self._omission_count >= _OMISSIONS_PER_LEVEL * max(1, len(self._router.path or ()) - 1):
             self._omission_count = 0
             is_faulty |= not self._router.suspect_parent(has_omitted=True)
@@ -151,7 +136,8 @@ class Watchdog:
         """For the leader, in each round. `round_seconds` excludes the wait for the last `f`.
 
         A slow worker delays a whole subtree while it has a role. In the next term it is a leaf,
-        where it misses rounds, and so gets no role again.
+        where it misses rounds, and so gets no role again. A site that returns has requested a view
+        change during its outage, and a handover discards those requests without an election.
         """
         timeouts, timeout = self._timeouts, self._network.link_timeout_seconds
         if timeouts.inherited_seconds is None:
@@ -161,7 +147,13 @@ class Watchdog:
             expected = max(timeouts.round_seconds, timeouts.inherited_seconds)
         excess = round_seconds - _SLOW_ROUND_FACTOR * expected - _SLOW_ROUND_TIMEOUTS * timeout
         self._lost_seconds = max(0.0, self._lost_seconds + excess)
-        return self._election.roster.attacker_count > 0 and self._lost_seconds > expected + timeout
+        is_slow = self._lost_seconds > expected + timeout
+        is_slow &= self._election.roster.attacker_count > 0
+        return is_slow or self._has_omitted_requesters()
+
+    def _has_omitted_requesters(self) -> bool:
+        mask = self._election.request_mask & self._omitted_mask
+        return mask.bit_count() > self._election.roster.attacker_count
 
     def _record_timeout(self, extra_seconds: float = 0.0) -> None:
         if not self._has_timed_out:
