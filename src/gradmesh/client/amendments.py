@@ -26,7 +26,7 @@ def fetch_amendments(cluster: Cluster) -> tuple[bytes, ...]:
     answers = cluster.query_members(Query(attachment="amendments")).answers
     logged = {answer.status.index: answer.signed_amendments for answer in answers}
     if cluster.run is not None and not answers:
-        cache = StateCache()
+        cache = StateCache(cluster.kit_directory)
         for index in cluster.membership.members:
             if state := read_durable_state(cluster.run.get_state_directory(index), cache):
                 logged[index] = state.hard_state.amendments

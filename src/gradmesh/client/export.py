@@ -14,6 +14,7 @@ from gradmesh.client.download import download_checkpoint
 from gradmesh.client.model_quality import check_constant_model, check_live_quality
 from gradmesh.client.run_directory import RunDirectory
 from gradmesh.client.states import (
+    StateCache,
     is_state_directory,
     read_newest_state,
     read_state_directory,
@@ -36,8 +37,7 @@ from gradmesh.provisioning.factory_path import allow_factory_import
 from gradmesh.provisioning.kit import (
     CERTIFICATE_FILE_NAME,
     load_kit,
-    read_manifest,
-    read_membership,
+    read_amendments,
 )
 from gradmesh.provisioning.manifest import Manifest
 from gradmesh.storage.segments import CorruptLogError
@@ -93,12 +93,13 @@ def export_model(path: Path, output_path: Path, worker_index: int | None = None)
             return deployed
         run = cluster.run or run
     if run.is_set_up:
-        kit = load_kit(run.kits_directory)
-        manifest, kit_amendments = kit.manifest, kit.signed_amendments
+        cache, kit_amendments = StateCache(run.kits_directory), read_amendments(run.kits_directory)
+        manifest = cache.manifest
         allow_factory_import(manifest.job.model.factory, Path(run.read_record().job_directory))
         directories = _iterate_state_directories(run, worker_index)
     elif is_state_directory(path) and worker_index is None:
-        manifest, kit_amendments, directories = read_manifest(path), (), iter([path])
+        cache, kit_amendments, directories = StateCache(path), (), iter([path])
+        manifest = cache.manifest
         allow_factory_import(manifest.job.model.factory, Path.cwd())
     else:
         raise InputError(
@@ -114,9 +115,8 @@ def export_model(path: Path, output_path: Path, worker_index: int | None = None)
             digests.isdisjoint(store.list_checkpoints()) and not state.hard_state.base
         ):
             return None
-        membership = read_membership(
-            path, max(state.hard_state.amendments, kit_amendments, key=len)
-        )
+        amendments = max(state.hard_state.amendments, kit_amendments, key=len)
+        membership = cache.create_context(amendments).membership
         if membership.has_later_restore(state.committed.ledger.membership_version):
             _logger.warning("a restore is pending, and will discard training that this model has")
         # A replay of the later entries can need a program's optimizer, or the worker's rows.
@@ -139,7 +139,7 @@ def export_model(path: Path, output_path: Path, worker_index: int | None = None)
     errors: list[CorruptLogError] = []
     for path in directories:
         error_count = len(errors)
-        if trained := read_state_directory(path, export_state, errors.append):
+        if trained := read_state_directory(path, export_state, errors.append, cache):
             for error in errors:
                 _log_corruption_warning(error)
             if run.is_set_up:

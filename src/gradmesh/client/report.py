@@ -10,7 +10,12 @@ from gradmesh.audit.offline import AuditReport
 from gradmesh.audit.replay import audit_durable_states, count_final_models
 from gradmesh.client.rejected_files import WorkerRejections
 from gradmesh.client.run_directory import RunDirectory
-from gradmesh.client.states import read_durable_states, read_findings, read_state_directory
+from gradmesh.client.states import (
+    StateCache,
+    read_durable_states,
+    read_findings,
+    read_state_directory,
+)
 from gradmesh.data.reader import iterate_batches
 from gradmesh.errors import GradmeshError
 from gradmesh.protocol import Finding, Membership, StoredState, is_job_over, list_member_statuses
@@ -99,8 +104,9 @@ def create_report(
 
 def create_run_report(run: RunDirectory, kit: Kit) -> tuple[JobReport, TrainedModel]:
     def read_model(index: int) -> FloatVector | None:
-        return read_state_directory(run.get_state_directory(index), read_final_model)
+        return read_state_directory(run.get_state_directory(index), read_final_model, cache=cache)
 
+    cache = StateCache(run.kits_directory)
     states, membership = read_durable_states(run, kit)
     return create_report(states, membership, read_model, read_findings(run, states))
 

@@ -15,7 +15,6 @@ from gradmesh.protocol import (
     Checkpoint,
     Finding,
     Membership,
-    ProtocolSettings,
     ReplayCache,
     Store,
     StoredState,
@@ -32,11 +31,11 @@ from gradmesh.provisioning.kit import (
     read_kit_file,
     read_manifest,
 )
-from gradmesh.provisioning.manifest import Manifest
 from gradmesh.storage.segments import CorruptLogError
 from gradmesh.storage.snapshot import read_store
 from gradmesh.worker.event_log import read_event_messages
 from gradmesh.worker.publication import WorkerProgress, find_final_checkpoint
+from gradmesh.worker.recovery import read_owner
 from gradmesh.worker.signer import CertificateSigner
 
 CorruptionHandler = Callable[[CorruptLogError], None]
@@ -44,21 +43,20 @@ ResultType = TypeVar("ResultType")
 
 
 class StateCache:
-    """What a command reuses while it reads the state directories of many workers."""
+    """What a command reuses while it reads the state directories of a run.
 
-    def __init__(self) -> None:
-        self._jobs: dict[tuple[bytes, bytes], tuple[Manifest, ProtocolSettings, ReplayCache]] = {}
+    `directory` has the manifest. For a run that is its kit, because a worker's copy can be damaged.
+    """
 
-    def open_job(self, directory: Path) -> tuple[JobContext, ReplayCache]:
-        """Each directory has its own copy of the manifest, which an attacker can replace."""
-        signed_manifest = read_kit_file(directory / MANIFEST_FILE_NAME)
-        authority_pem = read_kit_file(directory / AUTHORITY_FILE_NAME)
-        if (key := (signed_manifest, authority_pem)) not in self._jobs:
-            manifest = read_manifest(directory)
-            self._jobs[key] = manifest, manifest.create_protocol_settings(), {}
-        manifest, settings, replay_cache = self._jobs[key]
-        membership = create_membership(manifest, authority_pem, ())
-        return JobContext(manifest, settings, membership), replay_cache
+    def __init__(self, directory: Path) -> None:
+        self.manifest = read_manifest(directory)
+        self.replay_cache: ReplayCache = {}
+        self._authority_pem = read_kit_file(directory / AUTHORITY_FILE_NAME)
+        self._settings = self.manifest.create_protocol_settings()
+
+    def create_context(self, signed_amendments: tuple[bytes, ...] = ()) -> JobContext:
+        membership = create_membership(self.manifest, self._authority_pem, signed_amendments)
+        return JobContext(self.manifest, self._settings, membership)
 
 
 def is_state_directory(path: Path) -> bool:
@@ -71,15 +69,21 @@ def read_state_directory(
     handle_corruption: CorruptionHandler | None = None,
     cache: StateCache | None = None,
 ) -> ResultType | None:
-    """Return `convert(store, state)`, or None without a log. The store is open during that call."""
+    """Return `convert(store, state)`, or None without a log. The store is open during that call.
+
+    Args:
+        cache: That of the run. Without it, the manifest is the copy in `directory`.
+    """
 
     def convert_store(store: Store) -> ResultType | None:
-        if not is_state_directory(directory):
+        if cache is None and not is_state_directory(directory):
             return None
-        context, replay_cache = (cache or StateCache()).open_job(directory)
+        context = (cache or StateCache(directory)).create_context()
         store = select_readable_store(directory, store, context)
+        if (owner := read_owner(store)) and owner.job_id != context.manifest.job_id:
+            return None
         state = read_stored_state(
-            store, context.settings, context.membership, replay_cache if cache else None
+            store, context.settings, context.membership, cache.replay_cache if cache else None
         )
         return convert(store, state) if state else None
 
@@ -123,7 +127,7 @@ def _read_authentic_states(
     verifier = StateVerifier(context.settings, membership, signer)
 
     def iterate_states() -> Iterator[tuple[StoredState, Checkpoint | None]]:
-        cache = StateCache()
+        cache = StateCache(run.kits_directory)
         for index in sorted(indexes):
             directory = run.get_state_directory(index)
             pair = read_state_directory(

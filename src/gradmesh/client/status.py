@@ -156,7 +156,7 @@ def _add_local_processes(
     workers: dict[int, WorkerSummary], cluster: Cluster, run: RunDirectory, *, has_view: bool
 ) -> None:
     liveness_seconds = compute_local_timeout(cluster.job.network, len(workers))
-    cache = StateCache()
+    cache = StateCache(run.kits_directory)
     for index, worker in workers.items():
         worker.pid = run.process_table.find_pid(index)
         row = run.process_table.rows[index].copy()

@@ -146,7 +146,7 @@ class Launcher:
             self._processes.stop_workers(range(self._membership.index_count))
             table.header["fault_digest"] = self._injector.digest
         self._processes.stop_workers(self._membership.former_members)
-        cache = StateCache()
+        cache = StateCache(self._run.kits_directory)
         for index in self._membership.members:
             row = self._rows[index]
             if pid := self._processes.find_pid(index):
