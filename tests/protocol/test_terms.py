@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from gradmesh.protocol import Amendment, Membership
 from gradmesh.protocol.consensus.roster import Roster
 from gradmesh.protocol.overlay.trees import FAN_OUT, TreePlan
+from gradmesh.simulation.faults import Kill
 from gradmesh.simulation.weight_test import create_topology
 from tests.protocol.cluster import (
     TOPOLOGIES,
@@ -175,3 +176,29 @@ def test_workers_of_a_large_model_that_start_one_by_one_need_one_term():
     run_to_position(simulator, 2)
     assert len(set(list_events(simulator, "election"))) == 1
     assert max(len(node.roles.router.children) for node in list_nodes(simulator)) < 8
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_unverified_workers_need_one_election_at_a_first_start_and_after_a_reboot(seed):
+    settings = replace(create_settings(100), seed=seed)
+    simulator = create_simulator(create_topology([5] * 3), settings=settings, seed=seed)
+    for worker in simulator.workers.values():
+        worker._is_first_start = False
+
+    for election_count in range(1, 4):
+        run_to_position(simulator, 3 * election_count)
+        assert len(set(list_events(simulator, "election"))) == election_count
+        for worker in simulator.workers.values():
+            worker.kill(is_power_loss=True)
+
+
+def test_an_election_with_an_unverified_worker_ends_although_its_leader_is_down():
+    simulator = create_simulator(create_topology([7]))
+    run_to_position(simulator, 5)
+    election = simulator.workers[find_leader(simulator)].node.election
+    leaders = [election.roster.get_leader(election.term + offset) for offset in range(3)]
+    simulator.inject_fault(Kill(workers=tuple(leaders[:2])))
+    simulator.workers[leaders[2]].kill(is_power_loss=True)
+
+    timeout_seconds = simulator.scenario.settings.network.liveness_timeout_seconds
+    run_until(simulator, simulator.workers[leaders[2]].get_position, 2 * timeout_seconds)

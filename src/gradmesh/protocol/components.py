@@ -81,7 +81,12 @@ class Components:
         self.catch_up, self.newest = CatchUpMonitor(), NewestHeader(self.log, verifier)
         self.checker = SumChecker(index, signer, incarnation, links, emit)
         self.election = Election(
-            index, incarnation, verifier, state.hard_state.certificate, network.link_timeout_seconds
+            index,
+            incarnation,
+            verifier,
+            state.hard_state.certificate,
+            network.link_timeout_seconds,
+            self._is_log_unverified,
         )
         self.training = Training(job_log, self.replica, self.contributor, self.timeouts, emit)
         self.waits = WaitReport(self.discovery, network.liveness_timeout_seconds)
@@ -153,3 +158,7 @@ class Components:
         if not self.is_over:
             self.completion.discard_result()
             self.waits.state = replace(self.waits.state, finished=b"")
+
+    def _is_log_unverified(self) -> bool:
+        hard_state = self.committer.hard_state
+        return not (hard_state.is_trusted or (hard_state.is_new and not self.log.head.index))

@@ -118,16 +118,13 @@ class RoundKeeper:
             self.follow_term(now)
 
     def follow_term(self, now: float) -> None:
-        """A process whose disk may be an old copy leads only a term that began after its start."""
-        parts = self._parts
-        election, hard_state = parts.election, parts.committer.hard_state
+        parts, election = self._parts, self._parts.election
         if election.term == self.roles.term:
             return
         self.roles.resign_leadership()
         suspects = self.roles.router.suspects if self.roles.term > parts.log.head.term else set()
         parts.committer.update_state(certificate=election.certificate)
-        is_first = hard_state.is_new and not parts.log.head.index
-        self._start_term(now, may_lead=hard_state.is_trusted or is_first or election.is_witnessed)
+        self._start_term(now, may_lead=election.may_lead)
         # A parent may have caused the failure of that term, and be planned for this one too.
         self.roles.router.suspects |= suspects - {election.leader}
         is_view_change = (

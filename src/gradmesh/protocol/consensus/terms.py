@@ -2,10 +2,14 @@
 
 A request for a view change is never withdrawn, and its signer keeps following the term. So a false
 one costs nothing, and a worker signs one as soon as it has no path to the leader.
+
+A process whose disk may be an old copy leads only if its own request is in the term's certificate.
+Its requests have an incarnation. If one has, the certificate waits for that of the next leader.
 """
 
 import math
-from collections.abc import Iterable
+import statistics
+from collections.abc import Callable, Iterable
 
 from gradmesh.protocol.consensus.certificates import Verifier, get_certified_term
 from gradmesh.protocol.wire.entries import TERMS_PER_VERSION, SignedHeader
@@ -22,13 +26,15 @@ _START_TIMEOUTS = 3
 class Election:
     """The caller compares `term` after each call, to notice that a term has started.
 
+    Args:
+        is_log_unverified: Returns whether the log may lack a term that this worker has led.
+
     Attributes:
         certificate: That of `certified_term`. A later term, which an amendment started, needs none.
         requests: The signed `ViewChange`s for `term`, by worker index.
         failed_term_count: The terms that view changes have ended since the latest entry.
         awaits_starts: Whether it starts no term itself while further workers are starting. The
             children of the absent ones would all push to the leader. A term or an entry ends that.
-        is_witnessed: Whether a request of this process helped to start `term`.
     """
 
     def __init__(
@@ -38,10 +44,12 @@ class Election:
         verifier: Verifier,
         certificate: TermCertificate,
         max_delay_seconds: float,
+        is_log_unverified: Callable[[], bool],
     ) -> None:
         self._index = index
         self._incarnation = incarnation
         self._verifier = verifier
+        self._is_log_unverified = is_log_unverified
         self.max_delay_seconds = max_delay_seconds
         self.failed_term_count = self._requester_mask = 0
         self.awaits_starts = False
@@ -52,9 +60,10 @@ class Election:
         self.update_term()
 
     @property
-    def is_witnessed(self) -> bool:
+    def may_lead(self) -> bool:
+        """Whether no earlier process of this worker has led `term`, which has just started."""
         is_included = self._own_request in self.certificate.view_changes
-        return is_included and self.term == self.certified_term
+        return not self._is_log_unverified() or (is_included and self.term == self.certified_term)
 
     def update_term(self) -> None:
         """Follow a new certificate or amendment."""
@@ -65,15 +74,17 @@ class Election:
             self.term, self.roster = term, rosters.get_roster(term)
             self.leader = self.roster.get_leader(term)
             self.requests: dict[int, Envelope] = {}
+            self._statements: dict[int, ViewChange] = {}
             self.request_mask = 0
             self.proposed_term: int | None = None
             self.deadline = math.inf
 
     def check_path(self, has_path: bool, present_mask: int, now: float) -> None:
         """Request a view change if there is no path now, and was none one back-off delay ago."""
+        idle_seconds = (_START_TIMEOUTS if self.awaits_starts else 1) * self.max_delay_seconds
         if self._seen_count != len(self.requests):
             self._seen_count, self._seen_at = len(self.requests), now
-        elif now >= self._seen_at + _START_TIMEOUTS * self.max_delay_seconds and self._start_term():
+        elif now >= self._seen_at + idle_seconds and self._start_term():
             return
         if not has_path and self.proposed_term is None:
             step_count = min(self.failed_term_count, _MAX_BACKOFF_STEPS)
@@ -88,9 +99,12 @@ class Election:
         """Propose the first term whose roots are in `present_mask`."""
         if self.proposed_term is None and self._index in self.roster.members:
             self.proposed_term = self.find_next_term(present_mask)
-            request = ViewChange(self.term, self.proposed_term, self._incarnation)
-            self._own_request = sign_statement(self._verifier.signer, self._index, request)
-            self._add_request(self._own_request)
+            incarnation = self._incarnation if self._is_log_unverified() else 0
+            request = ViewChange(self.term, self.proposed_term, incarnation)
+            envelope = sign_statement(self._verifier.signer, self._index, request)
+            # Without an incarnation, an earlier process may have signed an equal request.
+            self._own_request = envelope if incarnation else None
+            self._add_request(envelope, request)
 
     def find_next_term(self, present_mask: int) -> int:
         """While terms fail, `present_mask` may be outdated, so three rules take turns."""
@@ -105,8 +119,7 @@ class Election:
             if term > self.term:
                 raise PrematureMessageError
             if term == self.term and envelope.index not in self.requests:
-                self._verifier.verify_view_change(envelope)
-                self._add_request(envelope)
+                self._add_request(envelope, self._verifier.verify_view_change(envelope))
 
     def receive_certificate(self, certificate: TermCertificate) -> None:
         if get_certified_term(certificate) > self.term:
@@ -128,11 +141,20 @@ class Election:
         self.certificate, self.awaits_starts = certificate, False
         self.update_term()
 
-    def _add_request(self, envelope: Envelope) -> None:
-        self.requests[envelope.index] = envelope
+    def _add_request(self, envelope: Envelope, request: ViewChange) -> None:
+        self.requests[envelope.index], self._statements[envelope.index] = envelope, request
         self.request_mask |= 1 << envelope.index
-        if not self.awaits_starts or self.request_mask == self.roster.mask:
+        if len(self.requests) >= self.roster.view_change_count and (
+            self.request_mask == self.roster.mask
+            or not (self.awaits_starts or self._lacks_leader_request())
+        ):
             self._start_term()
+
+    def _lacks_leader_request(self) -> bool:
+        requests = self._statements.values()
+        next_term = statistics.median_high(request.next_term for request in requests)
+        is_missing = self.roster.get_leader(next_term) not in self.requests
+        return is_missing and any(request.incarnation for request in requests)
 
     def _start_term(self) -> bool:
         """Return False if the requests do not suffice."""
