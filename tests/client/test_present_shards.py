@@ -137,7 +137,7 @@ def test_a_command_takes_a_row_count_only_with_the_signature_of_its_worker(works
         return sign_statement(signer, report.index, report)
 
     def create_answer(reports):
-        return SimpleNamespace(status=SimpleNamespace(membership_version=0), signed_reports=reports)
+        return SimpleNamespace(status=None, signed_reports=reports)
 
     answers = [
         create_answer([sign_report(0, WorkerReport(i, 9, row_count=10**12)) for i in range(1, 20)]),

@@ -45,7 +45,8 @@ def list_failed_changes(
         )
     for item in [a for a in logged if ROUNDS_KEY in a.overrides or a.action == "finish"][-1:]:
         rounds, actual = item.overrides.get(ROUNDS_KEY), outcome.overrides.get(ROUNDS_KEY)
-        if rounds not in (None, actual) and not membership.has_later_restore(item.version):
+        is_latest = len(logged) == logged_version and not membership.has_later_restore(item.version)
+        if is_latest and rounds not in (None, actual):
             messages[item.version] = (
                 f"the job had passed {ROUNDS_KEY} = {rounds} when it logged that change, so its "
                 f"schedule ends at {actual} instead"

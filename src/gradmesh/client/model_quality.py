@@ -33,5 +33,5 @@ def check_quality(qualities: Sequence[SiteQuality]) -> None:
 def check_live_quality(path: Path, manifest: Manifest) -> None:
     """Nothing stops a continuous job that overfits. `path` is a kit or a run."""
     if manifest.job.training.is_continuous and manifest.job.training.validation_fraction:
-        with suppress(GradmeshError):
+        with suppress(GradmeshError, OSError):
             check_quality(get_job_status(path).quality)

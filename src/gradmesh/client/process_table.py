@@ -16,7 +16,7 @@ from pathlib import Path
 
 import numpy as np
 
-from gradmesh.paths import add_error_filename
+from gradmesh.paths import add_error_filename, path_exists
 from gradmesh.protocol import MAX_WORKER_COUNT, Member, NetworkConfig
 from gradmesh.provisioning.manifest import PROTOCOL_VERSION
 from gradmesh.storage.lock import find_lock_holder
@@ -60,11 +60,23 @@ _WORKERS_PER_TIMEOUT = 128
 
 
 class ProcessTable:
-    """A worker must open this only once: closing a second copy would release its lock."""
+    """A worker must open this only once: closing a second copy would release its lock.
+
+    The table of a run that this process cannot write, such as a mounted backup, is read-only.
+    """
 
     def __init__(self, run_directory: Path) -> None:
-        self._lock_file = (run_directory / _LOCK_FILE_NAME).open("a+b", buffering=0)
-        table = map_array(run_directory / _TABLE_FILE_NAME, _TABLE_TYPE)
+        lock_path, table_path = run_directory / _LOCK_FILE_NAME, run_directory / _TABLE_FILE_NAME
+        self.is_writable = os.access(run_directory, os.W_OK, effective_ids=True)
+        if self.is_writable:
+            self._lock_file = lock_path.open("a+b", buffering=0)
+            table = map_array(table_path, _TABLE_TYPE)
+        elif path_exists(table_path):
+            self._lock_file = lock_path.open("rb", buffering=0)
+            table = np.asarray(np.memmap(table_path, _TABLE_TYPE, "r", shape=(1,)))
+        else:
+            self._lock_file = Path(os.devnull).open("rb", buffering=0)  # noqa: SIM115
+            table = np.zeros(1, _TABLE_TYPE)
         self.header = table["header"][0]
         self.rows = table["rows"][0]
 

@@ -39,6 +39,8 @@ def get_job_status(path: Path) -> JobStatus:
         raise create_unreachable_error(result)
     statuses = result.statuses
     view = select_view(statuses, cluster)
+    if view and view.membership_version > cluster.membership.version:
+        cluster = update_membership(cluster)
     workers = _summarize_view(cluster, view)
     _merge_recovering_states(workers, statuses)
     if cluster.run is not None:
@@ -114,8 +116,6 @@ def _add_published_rounds(
     view: WorkerStatus | None,
 ) -> None:
     """A worker that accepts no connection has the round before its last vote in the log."""
-    if not workers.keys() <= cluster.membership.members.keys():
-        cluster = update_membership(cluster)
     addresses = cluster.get_addresses()
     skipped = {s.index for s in statuses} | {
         i for i in workers if workers[i].state == "unreachable"

@@ -103,7 +103,8 @@ def _stop_remote_workers(cluster: Cluster) -> int:
 
 
 def _stop_run(run: RunDirectory) -> int:
-    table = run.process_table
+    if not (table := run.process_table).is_writable:
+        raise InputError(f"{run.path} is not writable; run `gradmesh stop` as the user of `train`")
 
     def find_pids() -> list[int]:
         index_count = run.is_set_up and load_kit(run.kits_directory).create_membership().index_count

@@ -3,7 +3,6 @@
 from collections.abc import Sequence
 from contextlib import suppress
 
-from gradmesh.client.amendments import update_membership
 from gradmesh.client.cluster import Cluster
 from gradmesh.monitoring.quality import QualityBoard, WorkerReport
 from gradmesh.worker.query_handler import Answer
@@ -12,8 +11,6 @@ from gradmesh.worker.signer import CertificateSigner
 
 def collect_reports(cluster: Cluster, answers: Sequence[Answer]) -> tuple[WorkerReport, ...]:
     """Return the newest report that each worker has signed, from any of `answers`."""
-    if any(answer.status.membership_version > cluster.membership.version for answer in answers):
-        cluster = update_membership(cluster)
     kit, board = cluster.kit, QualityBoard()
     signer = CertificateSigner(kit.manifest.job_id, kit.credentials, cluster.membership)
     for answer in answers:
