@@ -150,6 +150,22 @@ def test_under_steady_churn_each_step_has_the_jobs_label_rate_without_a_hotspot(
     assert np.sort(errors)[-3] < 0.06 and factors.max() <= 2
 
 
+@pytest.mark.parametrize("max_repair_ratio", [None, 0])
+@pytest.mark.parametrize(("start", "churn_end"), [(60, 130), (30, 200), (250, 380), (400, 520)])
+def test_a_hotspot_returns_the_weight_with_which_it_has_offset_another(
+    start, churn_end, max_repair_ratio
+):
+    rates = [0.3] * 2 + [0.02] * 20
+    log = JobLog(22, 600, label_rates=rates, max_repair_ratio=max_repair_ratio)
+    while log.plan.round < churn_end:
+        absent = [0] * (start <= log.plan.round < start + 60)
+        log.append_round([*absent, 10 + log.plan.round // 5 % 10])
+    assert compute_factors(log)[:, 1].max() >= 1.5
+    named = log.finish_job().missing_workers
+    assert max_repair_ratio == 0 or not named
+    assert np.abs(np.delete(log.compute_shares(), named) - 1).max() <= 0.02
+
+
 def test_under_steady_churn_a_jobs_only_hotspot_repays_its_debt():
     log = JobLog(30, label_rates=[0.25] + [0.02] * 29)
     assert 0 not in run_under_churn(log, {0: range(100, 200)})

@@ -13,6 +13,8 @@ from gradmesh.protocol.progress.tables import Flags, Table
 from gradmesh.protocol.wire.settings import MIN_WEIGHT_FACTOR
 
 _MAX_FACTOR = 2.0
+# Before this part of the job, a correction is at most the one that cancels it during the repayment.
+_LATE_PROGRESS = 2 / 3
 # A correction is a multiple of this, so that an entry lists only those that matter.
 _CORRECTION_UNIT = 0.125
 # Workers whose rates differ by less than this part of the job's rate cannot offset each other.
@@ -20,11 +22,12 @@ _MIN_RATE_DIFFERENCE = 0.5
 
 
 def balance_factors(
-    factors: dict[int, float], workers: Table, is_live: Flags, is_present: Flags
+    factors: dict[int, float], workers: Table, is_live: Flags, is_present: Flags, progress: float
 ) -> dict[int, float]:
     """Add the smallest corrections to `factors` that restore the label rate.
 
     A repayment gets none. That of a job's only hotspot would be cancelled, and never end.
+    `progress` is the position as a fraction of the rounds.
     """
     weights = workers["objective_weight"] * (is_live & workers["is_expected"] & workers["has_rate"])
     rates, planned = workers["positive_rate"], np.ones(len(workers))
@@ -40,6 +43,8 @@ def balance_factors(
     min_difference = _MIN_RATE_DIFFERENCE * job_rate
     variance = max(free_variance, job_variance / 2, min_difference * min_difference)
     corrections = excess / variance * (free_rate - rates) * (free_weights > 0)
+    if progress < _LATE_PROGRESS:
+        corrections = corrections.clip(max=1 - MIN_WEIGHT_FACTOR)
     planned += _CORRECTION_UNIT * np.rint(corrections / _CORRECTION_UNIT)
     indexes = np.flatnonzero(planned != 1)
     values = planned[indexes].clip(MIN_WEIGHT_FACTOR, _MAX_FACTOR)

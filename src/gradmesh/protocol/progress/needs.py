@@ -74,16 +74,13 @@ def compute_shortfalls(
     missed_fractions = missed_rates / np.where(rates > 0, rates, 1.0)
     if (deviations := forecast.deviations) is None:
         deviations = model.compute_relative_deviations()
-    deficits = accounts["deficit"] * forecast.decay
+    deficits, debts = accounts["deficit"] * forecast.decay, compute_debt_fractions(model, forecast)
     if not (is_strict or is_complete):
         deviations, deficits = LOSS_DEVIATION_FACTOR * deviations, LOSS_DEVIATION_FACTOR * deficits
     elif is_final:
-        deviations = np.abs(deviations)
+        deviations, debts = np.abs(deviations), np.abs(debts)
     return Shortfalls(
-        np.maximum(
-            compute_debt_fractions(model, forecast),
-            missed_fractions - (not is_strict) * _EXCUSED_FRACTION,
-        ),
+        np.maximum(debts.clip(0), missed_fractions - (not is_strict) * _EXCUSED_FRACTION),
         np.maximum((deviations * model.compute_memory_weights()).max(axis=1), deficits),
         accounts["recent_deficit"] * forecast.recent_decay,
     )
@@ -94,7 +91,7 @@ def compute_debt_fractions(model: ModelProgress, forecast: Forecast) -> NDArray[
     shares = model.share - model.accounts["initial_share"] + forecast.share
     debts = model.accounts["debt"] - forecast.repaid_shares
     fractions: NDArray[np.float64] = debts / np.where(shares > 0, shares, 1.0)
-    return fractions.clip(0, 1)
+    return fractions.clip(-1, 1)
 
 
 def has_all_members(workers: Table, is_absent: Flags) -> bool:

@@ -21,7 +21,7 @@ from gradmesh.protocol.progress.schedule import (
     sum_remaining_factors,
 )
 from gradmesh.protocol.progress.tables import Flags, Table
-from gradmesh.protocol.wire.settings import ProtocolSettings
+from gradmesh.protocol.wire.settings import MIN_WEIGHT_FACTOR, ProtocolSettings
 
 # A surplus then disturbs a model no more than an absence does, and decays in the same time.
 _MAX_SURPLUS = 1.0
@@ -60,12 +60,19 @@ class RepaymentPlanner:
             # With momentum, a model oscillates after a surplus, and settles half as fast.
             self._last_position = find_decay_position(ratio, ratio * ratio, settings)
 
-    def plan_factors(self) -> dict[int, float]:
-        """Return `RoundPlan.weight_factors`."""
-        model, settings = self._model, self._settings
-        if model.position >= self._last_position:
+    def plan_reductions(self) -> dict[int, float]:
+        """Return factors below 1 for the negative debts that `balance_factors` has left."""
+        if not (step_share := self._compute_step_share()):
             return {}
-        if not (step_share := compute_factor(settings, model.position) * self.unit_share):
+        unit_counts = -self._compute_negative_debts() // (_SURPLUS_UNIT * step_share)
+        indexes = np.flatnonzero(unit_counts)
+        factors = (1 - _SURPLUS_UNIT * unit_counts[indexes]).clip(MIN_WEIGHT_FACTOR)
+        return dict(zip(indexes.tolist(), factors.tolist(), strict=True))
+
+    def plan_factors(self) -> dict[int, float]:
+        """Return the factors above 1 for positive debts."""
+        model, settings = self._model, self._settings
+        if not (step_share := self._compute_step_share()):
             return {}
         debts = self._compute_due_debts()
         indexes = np.flatnonzero(debts >= _SURPLUS_UNIT * step_share)
@@ -88,12 +95,13 @@ class RepaymentPlanner:
         repayment_sum += self._sum_factors(self._settings.rounds - remainder, self._last_position)
         factor_sum = sum_last_factors(self._settings, step_count)
         deviations, shares = self._forecast_deviations(factor_sum)
-        debts, repaid_shares = self._model.accounts["debt"], np.zeros(len(deviations))
+        debts, max_share = self._model.accounts["debt"], repayment_sum * self.unit_share
+        repaid_shares = self._compute_negative_debts().clip((MIN_WEIGHT_FACTOR - 1) * max_share)
         if not (repayment_sum and len(indexes := np.flatnonzero(self._compute_due_debts() > 0))):
             return repaid_shares, deviations / shares
         # The surpluses also enlarge the weight by which the sum is divided.
         shifts = _MAX_SURPLUS * self._workers["objective_weight"] / self._weight
-        is_large = self._is_present & (2 * debts > _MAX_SURPLUS * repayment_sum * self.unit_share)
+        is_large = self._is_present & (2 * debts > _MAX_SURPLUS * max_share)
         speeds = self.unit_share / (1 + shifts[indexes].clip(math.fsum(shifts[is_large])))
         options = _REPAID_FRACTIONS * debts[indexes].clip(max=_MAX_SURPLUS * repayment_sum * speeds)
         deviations /= shares
@@ -107,11 +115,20 @@ class RepaymentPlanner:
             indexes, options, speeds = indexes[is_open], options[:, is_open], speeds[is_open]
         return repaid_shares, deviations
 
+    def _compute_step_share(self) -> float:
+        """Return that of the next step, or 0 if it is too late for a repayment."""
+        if self._model.position >= self._last_position:
+            return 0.0
+        return compute_factor(self._settings, self._model.position) * self.unit_share
+
     def _compute_due_debts(self) -> NDArray[np.float64]:
         accounts = self._model.accounts
         excused = _NEGLIGIBLE_DEBT * (self._model.share - accounts["initial_share"])
         debts: NDArray[np.float64] = (accounts["debt"] - excused) * self._workers["is_member"]
         return debts
+
+    def _compute_negative_debts(self) -> NDArray[np.float64]:
+        return (self._model.accounts["debt"] * self._workers["is_member"]).clip(max=0)
 
     def _forecast_deviations(
         self, factor_sum: float, indexes: NDArray[np.intp] | slice = slice(None)

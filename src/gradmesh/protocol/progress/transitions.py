@@ -214,11 +214,13 @@ class _TransitionBuilder:
         if settings.is_continuous or not np.count_nonzero(ledger.model.accounts["debt"]):
             return {}
         is_present = ledger.model.accounts["absent_count"] == 0
-        factors = RepaymentPlanner(ledger, workers, is_present, settings).plan_factors()
+        planner = RepaymentPlanner(ledger, workers, is_present, settings)
+        factors = planner.plan_factors()
         if not churn.has_lasting_churn(ledger, workers, settings):
-            return factors
+            return planner.plan_reductions() | factors
         is_live = churn.find_live_members(ledger, workers, settings)
-        return balance_factors(factors, workers, is_live, is_present)
+        progress = ledger.model.position / settings.rounds
+        return balance_factors(factors, workers, is_live, is_present, progress)
 
     def _create_planner(self, is_present: Flags) -> RepairPlanner:
         return RepairPlanner(self._ledger, self._workers, is_present, self._settings)

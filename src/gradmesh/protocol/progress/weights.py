@@ -96,7 +96,7 @@ def list_member_statuses(ledger: Ledger, membership: Membership) -> list[MemberS
     """The caller replaces `state`, which the log does not have."""
     model, workers = _apply_later_amendments(ledger, membership)
     summary = summarize_weights(ledger, membership)
-    debts = compute_debt_fractions(model, Forecast()).tolist()
+    debts = compute_debt_fractions(model, Forecast()).clip(0).tolist()
     rows = workers[["voted_round", "loss", "total_count", "rejected_file_count"]].tolist()
     first_rounds, statuses = model.accounts["first_round"].tolist(), []
     for index, member in sorted(membership.members.items()):
