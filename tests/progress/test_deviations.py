@@ -20,14 +20,18 @@ def compute_factors(log):
     return np.array(rows)
 
 
-def compute_max_deviation(log, index):
-    """Return the worker's largest relative error in a model that SGD has trained."""
+def compute_deviations(log, index):
+    """Return the worker's relative error in a model of each memory that SGD has trained."""
     weights = np.zeros((2, len(MEMORIES)))
     for step, factors in zip(log.list_steps(), compute_factors(log), strict=True):
         weights += (
             (np.array([[factors[index]], [1]]) / step.weight - weights) * step.rate / MEMORIES
         )
-    return np.abs(weights[0] / weights[1] - 1).max()
+    return weights[0] / weights[1] - 1
+
+
+def compute_max_deviation(log, index):
+    return np.abs(compute_deviations(log, index)).max()
 
 
 @pytest.mark.parametrize(
@@ -87,16 +91,28 @@ def test_the_operator_changes_the_rate_of_repeated_steps_at_once(action, fields,
     assert [item.overrides.get(RATE) for item in log.updates if item] == expected
 
 
-@pytest.mark.parametrize("absent_count", [100, 400])
-def test_an_unnamed_worker_of_a_continuous_job_has_most_of_its_weight_at_every_memory(absent_count):
+@pytest.mark.parametrize(("start", "absent_count"), [(0, 40), (200, 100), (200, 400), (900, 3)])
+def test_a_continuous_job_repays_an_absence_and_names_the_worker_until_then(start, absent_count):
     log = create_continuous_log()
-    log.append_rounds(200, rate=1.0)
+    log.append_rounds(start, rate=1.0)
     log.append_rounds(absent_count, [1], rate=1.0)
-    log.append_rounds(absent_count, rate=1.0)
-    assert log.summarize_weights().applied_weights[1] > 0.5
     while log.summarize_weights().missing_workers:
         log.append_rounds(20, rate=1.0)
-    assert compute_max_deviation(log, 1) < 0.2
+    deviations = compute_deviations(log, 1)
+    assert deviations.min() > -0.02 and deviations.max() < 0.09
+    assert compute_max_deviation(log, 0) < 0.02
+    assert log.compute_shares() == pytest.approx([1] * 6, abs=2e-3)
+    assert log.plan.round <= start + 5 * absent_count + 200 and not log.plan.weight_factors
+
+
+def test_a_continuous_job_does_not_count_a_partly_clipped_repayment_as_clipped_weight():
+    log = create_continuous_log(30)
+    log.append_rounds(200, rate=1.0)
+    log.append_rounds(20, [7], rate=1.0)
+    while log.plan.round == 220 or log.plan.weight_factors:
+        log.append_round(rate=1.0, clip_factors=dict.fromkeys(log.plan.weight_factors, 0.75))
+    assert not log.summarize_weights().clipped_workers
+    assert log.compute_shares()[7] == pytest.approx(1, abs=2e-3)
 
 
 @pytest.mark.parametrize("clip_factor", [0.1, 0.5, 0.55])

@@ -12,7 +12,6 @@ from tests.optimizers.steps import create_config
 from tests.progress.logs import JobLog
 from tests.progress.test_deviations import compute_max_deviation
 from tests.protocol.cluster import apply_fault, create_simulator, run_to_position
-from tests.steering.test_ledger import create_continuous_log
 
 pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
 
@@ -53,10 +52,3 @@ def test_a_connected_worker_with_one_very_long_step_is_not_named():
     apply_fault(simulator, Stall(workers=(1,), operation="gradients"), 100)
     simulator.run_until_finished()
     assert not simulator.audit().missing_workers
-
-
-def test_an_unnamed_worker_of_a_continuous_job_has_its_share_of_all_steps():
-    log = create_continuous_log()
-    log.append_rounds(40, [1])
-    log.append_rounds(800)
-    assert log.summarize_weights().missing_workers or log.compute_shares()[1] >= 0.98

@@ -126,8 +126,8 @@ def test_a_continuous_worker_is_named_for_longer_than_it_was_absent(worker_count
     while log.summarize_weights().missing_workers == (1,):
         log.append_rounds(50)
     assert not log.summarize_weights().missing_workers
-    assert log.compute_shares()[1] > 0.799
-    assert log.plan.round == log.plan.position <= 1000 + 5 * absent_count
+    assert log.compute_shares()[1] > 0.999
+    assert log.plan.round == log.plan.position <= 1000 + 6 * absent_count
     assert not log.plan.weight_factors and not log.events
 
 
@@ -139,18 +139,26 @@ def test_a_continuous_worker_has_its_weight_once_it_has_been_back_for_the_window
         log.append_rounds(absent_count, absent=[1], **times)
         log.append_rounds(149, **times)
         assert log.summarize_weights().missing_workers == (1,)
+        assert log.plan.weight_factors == {1: 2}
     log.append_round(**times)
+    assert not log.plan.weight_factors
+    log.append_rounds(200, **times)
     assert log.summarize_weights().missing_workers == ()
 
 
 def test_the_weight_in_a_continuous_model_is_that_in_its_average_until_the_result():
     log = create_continuous_log()
     log.append_rounds(1000)
-    log.append_rounds(40, absent=[1])
-    log.append_rounds(80)
-    expected = (1 - (1 - 0.98**40) * 0.98**80) ** 4
+    log.append_rounds(20, absent=[1])
+    log.append_rounds(100)
+    surpluses = [step.weight_factors.get(1, 1) - 1 for step in reversed(log.list_steps())]
+    surplus = sum(0.02 * 0.98**age * value for age, value in enumerate(surpluses))
+    expected = (1 - (1 - 0.98**20) * 0.98**100 - surplus / 4) ** 4
     assert log.summarize_weights().applied_weights[1] == pytest.approx(expected)
-    log.append_amendment("set", overrides={ROUNDS: 1130})
+    log.append_amendment("finish")
+    while (count := 1220 - log.plan.position) > 1:
+        log.append_round(rate=count / 100)
+    assert log.summarize_weights().missing_workers == (1,)
     assert finish_job(log).missing_workers == ()
 
 

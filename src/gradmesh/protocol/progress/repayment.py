@@ -123,12 +123,15 @@ class RepaymentPlanner:
 
     def _compute_due_debts(self) -> NDArray[np.float64]:
         accounts = self._model.accounts
-        excused = _NEGLIGIBLE_DEBT * (self._model.share - accounts["initial_share"])
+        # A continuous job's share has no bound, and a shorter memory would lack such a part of it.
+        fraction = _NEGLIGIBLE_DEBT * (not self._settings.is_continuous)
+        excused = fraction * (self._model.share - accounts["initial_share"])
         debts: NDArray[np.float64] = (accounts["debt"] - excused) * self._workers["is_member"]
         return debts
 
     def _compute_negative_debts(self) -> NDArray[np.float64]:
-        return (self._model.accounts["debt"] * self._workers["is_member"]).clip(max=0)
+        debts: NDArray[np.float64] = self._model.accounts["debt"] * self._workers["is_member"]
+        return debts.clip(max=0)
 
     def _forecast_deviations(
         self, factor_sum: float, indexes: NDArray[np.intp] | slice = slice(None)

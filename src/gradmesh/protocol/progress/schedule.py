@@ -21,6 +21,9 @@ def is_last_part(settings: ProtocolSettings, position: int) -> bool:
 def sum_remaining_factors(settings: ProtocolSettings, position: int) -> float:
     """Return the sum over the steps from `position` on."""
     count, factors = settings.rounds - position, settings.rate_factors
+    if settings.is_continuous:
+        decay_count = min(count, settings.decay_rounds)
+        return count - decay_count + decay_count * (decay_count + 1) / (2 * settings.decay_rounds)
     if not factors or not count:
         return count * (count + 1) / (2 * settings.rounds)
     index, remainder = divmod(position * len(factors), settings.rounds)

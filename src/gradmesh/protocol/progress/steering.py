@@ -1,9 +1,14 @@
-"""What "set" and "finish" do to a job's progress, and how a continuous job forgets absences."""
+"""What "set" and "finish" do to a job's progress, and how a continuous job counts absences."""
 
+import numpy as np
 from msgspec.structs import replace
 
 from gradmesh.protocol.consensus.members import Amendment, Membership
-from gradmesh.protocol.progress.accounts import ModelProgress, discount_values
+from gradmesh.protocol.progress.accounts import (
+    LOSS_DEVIATION_FACTOR,
+    ModelProgress,
+    discount_values,
+)
 from gradmesh.protocol.progress.ledger import RATE_KEY, EarlierRate, Ledger
 from gradmesh.protocol.progress.participation import Participation
 from gradmesh.protocol.wire.entries import RoundSum
@@ -12,8 +17,6 @@ from gradmesh.protocol.wire.settings import Overrides, ProtocolSettings
 ROUNDS_KEY = "training.rounds"
 # The average of a young job must not retain its untrained models.
 _MAX_SPAN_FRACTION = 0.25
-# At a long memory, a worker's loss has risen by 2% only with ten times that deviation.
-_DEBT_DEVIATION_FACTOR = 0.1
 # Keys with these prefixes change no step, or none that a restore repeats.
 _NEUTRAL_KEY_PREFIXES = ("network.", "training.max_repair_ratio", RATE_KEY)
 
@@ -62,17 +65,17 @@ def compute_average_span(decay_rounds: int, step_count: int) -> float:
     return max(1.0, min(decay_rounds / 2, _MAX_SPAN_FRACTION * step_count))
 
 
-def cancel_debts(
+def record_continuous_step(
     previous: ModelProgress,
     model: ModelProgress,
     parts: Participation,
     round_sum: RoundSum,
     settings: ProtocolSettings,
 ) -> ModelProgress:
-    """A continuous job repays nothing. A debt follows the largest deviation at any memory.
+    """Adjust `model`, the result of `record_step`, to a job that has no end and no repairs.
 
-    Steps for a whole data window cancel all. The log has only a lower bound on a step's time.
-    The model may have forgotten the worker meanwhile, so its moving average lacks that worker too:
+    Steps for a whole data window cancel a debt. The log has only a lower bound on a step's time.
+    The moving average keeps the models that lacked a worker, or had its repayment:
     journal/continuous-jobs.md.
     """
     accounts = model.copy_accounts()
@@ -82,17 +85,23 @@ def cancel_debts(
     if not previous.memory_shares:
         # The rules of version 4 counted such a job's debts in another unit.
         accounts["deviations"] = parts.is_absent[:, None] * (model.share - previous.share)
-    deviations = replace(model, account_bytes=accounts.tobytes()).compute_relative_deviations()
-    accounts["debt"] = _DEBT_DEVIATION_FACTOR * model.share * deviations.max(axis=1)
+    accounts["debt"] = accounts["deviations"][:, -1]
     accounts["missed_rate"] = accounts["initial_share"] = 0
+    # Long memories count too. One worker's surplus takes only a part as much from each other one.
+    deviations = replace(model, account_bytes=accounts.tobytes()).compute_relative_deviations()
+    deviations = deviations[:, model.compute_memory_weights() < 1]
+    shortfalls = np.maximum(deviations, -LOSS_DEVIATION_FACTOR * deviations).max(axis=1)
+    accounts["deficit"] = np.maximum(accounts["deficit"], shortfalls)
     discount = 1 / compute_average_span(settings.decay_rounds, model.step_count)
     discount_values(accounts["average_deficit"], discount)
     accounts["average_deficit"] += discount * parts.is_absent
+    for index, factor in round_sum.weight_factors.items():
+        accounts["average_deficit"][index] += discount * LOSS_DEVIATION_FACTOR * abs(factor - 1)
     accounts["average_deficit"][accounts["step_count"] <= parts.is_contributing] = 1 - discount
     # The clipped part of the rate is a moving average too, because the job has no end.
     fractions = previous.accounts["clipped_rate"] / (previous.scheduled_rate or 1.0)
     discount_values(fractions, discount)
-    for index, clip_factor in round_sum.clip_factors.items():
-        fractions[index] += discount * (1 - clip_factor)
+    clipped_rates = accounts["clipped_rate"] - previous.accounts["clipped_rate"]
+    fractions += discount * clipped_rates / (round_sum.rate or 1.0)
     accounts["clipped_rate"] = fractions * model.scheduled_rate
     return replace(model, account_bytes=accounts.tobytes())

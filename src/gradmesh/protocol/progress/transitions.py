@@ -211,7 +211,9 @@ class _TransitionBuilder:
 
     def _plan_weight_factors(self) -> dict[int, float]:
         ledger, settings, workers = self._ledger, self._settings, self._workers
-        if settings.is_continuous or not np.count_nonzero(ledger.model.accounts["debt"]):
+        # The rules of version 4 counted a continuous job's debts in another unit.
+        is_converted = settings.is_continuous and not ledger.model.memory_shares
+        if is_converted or not np.count_nonzero(ledger.model.accounts["debt"]):
             return {}
         is_present = ledger.model.accounts["absent_count"] == 0
         planner = RepaymentPlanner(ledger, workers, is_present, settings)
@@ -400,7 +402,7 @@ class _TransitionBuilder:
             ledger.model, workers, parts, round_sum, ledger.round, settings, ledger.weight_factors
         )
         if settings.is_continuous:
-            model = steering.cancel_debts(ledger.model, model, parts, round_sum, settings)
+            model = steering.record_continuous_step(ledger.model, model, parts, round_sum, settings)
         ledger.model = model
         if not settings.is_continuous:
             churn.record_churn(ledger, workers, settings)
