@@ -36,6 +36,7 @@ def test_key_digests_depend_on_the_hash_key(tmp_path, caplog):
         columns = [statistics.columns[name] for statistics in results]
         digests = [d for c in columns for d in (*c.key_sketch, *c.key_counts.by_residue)]
         assert len(set(digests)) >= 0.99 * len(digests)
+    assert len({digest for item in results for digest in item.sample.sketch}) == 3 * 256
     assert SECRETS[1] not in output.read_text()
     assert caplog.text.count("without data.hash_key") == 1
 

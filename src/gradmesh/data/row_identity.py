@@ -91,12 +91,12 @@ def sample_rows(
                 }
 
     try:
-        return _sample_columns(read_rows(ignored), kinds)
+        return _sample_columns(read_rows(ignored), kinds, config.hash_key)
     except InputError as error:
         if isinstance(error, ReadError) or not ignored:
             raise
         # An ignored column may have any content.
-        return _sample_columns(read_rows(()), kinds)
+        return _sample_columns(read_rows(()), kinds, config.hash_key)
 
 
 def find_named_identifiers(samples: Sequence[RowSample]) -> list[str]:
@@ -150,7 +150,7 @@ def _find_identifying_columns(samples: Sequence[RowSample]) -> list[str]:
 
 
 def _sample_columns(
-    chunks: Iterator[dict[str, Column]], kinds: Mapping[str, ColumnKind]
+    chunks: Iterator[dict[str, Column]], kinds: Mapping[str, ColumnKind], hash_key: str | None
 ) -> RowSample:
     row_hashes, column_hashes = list[Hashes](), defaultdict[str, list[Hashes]](list)
     row_count, varied_count, has_time_of_day = 0, 0, False
@@ -182,7 +182,7 @@ def _sample_columns(
     )
     equal_fraction = 1 - distinct_count / row_count
     has_sketch = varied_count >= _MIN_VARIED_COLUMN_COUNT and equal_fraction < _MIN_EQUAL_FRACTION
-    sketch = create_row_sketch(np.concatenate(row_hashes)) if has_sketch else ()
+    sketch = create_row_sketch(np.concatenate(row_hashes), hash_key) if has_sketch else ()
     return RowSample(equal_fraction, distinct_count, tuple(names), has_time_of_day, sketch)
 
 

@@ -11,15 +11,19 @@ from itertools import chain
 import numpy as np
 from numpy.typing import NDArray
 
+from gradmesh.data.keys import encrypt_hashes
+
 RowSketch = tuple[int, ...]
 
 _SKETCH_SIZE = 256
-# Sketches leave their site. So many rows have each digest that it does not identify one.
 _DIGEST_BITS = 32
 _MIN_COMMON_COUNT = 8
 
 
-def create_row_sketch(row_hashes: NDArray[np.uint64]) -> RowSketch:
+def create_row_sketch(row_hashes: NDArray[np.uint64], hash_key: str | None) -> RowSketch:
+    """Sketches leave their site. Without `hash_key`, a reader can confirm a guessed row."""
+    if hash_key:
+        row_hashes = encrypt_hashes(row_hashes, hash_key)
     smallest = np.sort(row_hashes)[:_SKETCH_SIZE] >> np.uint64(64 - _DIGEST_BITS)
     return tuple(np.unique(smallest).tolist())
 
