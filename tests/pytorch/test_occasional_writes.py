@@ -308,19 +308,27 @@ def test_an_edit_behind_an_undeclared_flag_applies_again_beside_loop_state():
         assert sgd.param_groups[0]["lr"] == (0.05 if position >= WRITE_ROUND else 0.1)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they may depend on the model")
-def test_several_writes_behind_undeclared_flags_apply_again_after_a_restore():
-    def run_body(position):
-        if position in milestones:
-            program.module.mask[milestones.pop(position)] = 0
-        program.module.weight.grad = torch.full([3], slope)
+@pytest.mark.parametrize("target", ["mask", "frozen", "weight"])
+def test_several_writes_behind_undeclared_flags_are_refused_until_a_restart(target):
+    def create_program(state=None):
+        def run_body(position):
+            while milestones and position >= milestones[0]:
+                getattr(program.module, target).data[milestones.pop(0) // 4 - 1] = 0
+            program.module.weight.grad = torch.tensor([0, 0, slope])
 
-    program, milestones, slope = Program("mask"), {4: 0, 8: 1}, 1.0
-    program.loop.run_body = run_body
+        program, milestones = Program(target, state=state), [4, 8]
+        program.loop.run_body = run_body
+        return program
+
+    program, slope = create_program(), 1.0
     first_state, *_ = program.run_rounds(range(12))
     slope = 2.0
 
     program.loop.load_state(first_state)
-    program.run_rounds(range(1, 12))
+    *_, state = program.run_rounds(range(1, 4))
+    with pytest.raises(InputError, match=f"does not write '{target}' again; run the program again"):
+        program.run_rounds([4])
+    (restarted := create_program(state)).run_rounds(range(4, 12))
 
-    assert program.module.mask[:3].tolist() == [0, 0, 1]
+    assert getattr(restarted.module, target)[:2].tolist() == [0, 0]
+    assert restarted.module.weight[2].item() == pytest.approx(1 - 0.1 - 11 * 0.2)

@@ -201,12 +201,17 @@ def _export_checkpoint(
 ) -> TrainedModel:
     state, learner_state = decode_job_state(checkpoint.job_state), checkpoint.learner_state
     trainer = None if manifest.job.model.kind == "external" else create_checked_trainer(manifest)
+    average, model = None, learner_state.parameters
     if trainer is None:
-        layout, buffer_names, integers, mask_age = read_module_state(learner_state)
+        layout, buffer_names, integers, mask_age, written_values = read_module_state(learner_state)
+        # Only the final checkpoint has the loop's writes after its step.
+        if written_values and not state.ledger.has_result:
+            tensors = layout.split_vector(model := model.copy())
+            for name, values in written_values.items():
+                tensors[name][...] = values
     else:
         layout, buffer_names, integers = trainer.layout, getattr(trainer, "buffer_names", []), {}
         mask_age = math.inf
-    average, model = None, learner_state.parameters
     training = manifest.job.apply_overrides(membership.overrides).training
     spans_change = mask_age < MEMORY_DECAY_COUNT * training.decay_rounds
     if training.is_continuous and not (state.ledger.has_result or spans_change):

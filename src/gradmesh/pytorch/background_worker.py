@@ -4,6 +4,7 @@ import asyncio
 import logging
 import os
 import signal
+import sys
 import threading
 from collections.abc import Callable, Generator
 from contextlib import nullcontext, suppress
@@ -60,6 +61,9 @@ class _LearnerProxy:
 
     def get_parameters(self) -> FloatVector:
         return cast(FloatVector, self._run_call(lambda learner: learner.get_parameters()))
+
+    def read_exported_model(self) -> FloatVector:
+        return cast(FloatVector, self._run_call(lambda learner: learner.read_exported_model()))
 
     def save_state(self) -> LearnerState:
         return cast(LearnerState, self._run_call(lambda learner: learner.save_state()))
@@ -142,9 +146,9 @@ class BackgroundWorker:
         def open_learner(*_: object) -> nullcontext[Learner]:
             record_layout(state_directory, kit.manifest.model_layout)
             learner, config = self._proxy, kit.manifest.job.training
-            return nullcontext(
-                AveragingLearner(learner, config) if config.is_continuous else learner
-            )
+            if not config.is_continuous:
+                return nullcontext(learner)
+            return nullcontext(AveragingLearner(learner, config, learner.read_exported_model))
 
         try:
             result = run_learner(
@@ -203,7 +207,13 @@ def _create_stop_error() -> WorkerStoppedError:
     return WorkerStoppedError(_STOP_MESSAGE)
 
 
+def _abandon_final_bodies() -> None:
+    for worker in list(_open_workers):
+        worker.finish_loop = None
+
+
 def _raise_stop_error(*_: object) -> NoReturn:
+    _abandon_final_bodies()
     raise _create_stop_error()
 
 
@@ -219,6 +229,9 @@ def _replace_sigterm_handler(expected: object, handler: Any) -> None:
 
 
 def _close_open_workers() -> None:
+    # The interpreter sets it for an uncaught exception.
+    if hasattr(sys, "last_value"):
+        _abandon_final_bodies()
     for worker in list(_open_workers):
         worker.close()
 

@@ -26,7 +26,7 @@ from gradmesh.migration.pytorch_state import (
     is_converted_state,
 )
 from gradmesh.protocol import Gradient, GradientTask, LearnerState, Step, override_table
-from gradmesh.pytorch.write_history import WriteHistory
+from gradmesh.pytorch.write_history import WriteExample, WriteHistory
 from gradmesh.training.config import TrainingConfig
 from gradmesh.training.pytorch.replica import Replica
 from gradmesh.training.pytorch.schedule import (
@@ -109,6 +109,7 @@ class LoopLearner:
         self._has_initial_values, self._rank = has_initial_values, rank
         self._error: Exception | None = None
         self.get_parameters, self.save_state = replica.get_parameters, replica.save_state
+        self.read_exported_model, replica.retains_written_values = replica.read_exported_model, True
         # The positions from this process's first round to its highest one, and its latest round.
         self._positions = range(0)
         self._position = 0
@@ -126,6 +127,8 @@ class LoopLearner:
         self._writes, self._may_restore = WriteHistory(replica), False
         # Whether the loop waits in `step`, so that its next body begins with the code after that.
         self._is_in_step = False
+        # Whether the module has this loop's writes after the last step, which no step compares.
+        self._has_final_writes = False
         # The loop's edits that the last step has not adopted.
         self._lost_edits: Settings = {}
 
@@ -167,7 +170,11 @@ class LoopLearner:
         return replace(gradient, has_expired_rows=prevents_restore)
 
     def apply_step(self, step: Step) -> LoopCall[None]:
-        if self._replica.needs_body(step):
+        rounds = override_table(self._config, "training", step.overrides).rounds
+        is_last = step.position + 1 == rounds
+        # Only a loop that waits in the last `step` can make the writes after it.
+        needs_step = is_last and self._replica.has_ever_written and not self._replica.has_run_body
+        if needs_step or self._replica.needs_body(step):
             body = Body(step.position, step.step_index, self._local_steps)
             yield from self._run_round(body, has_writes=True)
         self._retain_edits(self._schedule.edits, step.position)
@@ -181,14 +188,16 @@ class LoopLearner:
         self._future_edits.pop(step.position, None)
         self._step_index = None
         self._may_restore = bool(step.absent_shards) and not self._config.is_continuous
-        if self._replica.has_ever_written:
-            yield from self._run_final_writes(step)
+        self._has_final_writes = False
+        if is_last and self._replica.has_ever_written:
+            yield from self._run_final_writes(rounds)
 
     def load_state(self, state: LearnerState) -> LoopCall[None]:
         if is_converted_state(state) and not self._has_initial_values:
             raise InputError(UNIDENTIFIED_CHECKPOINT_MESSAGE)
         edits, initial, self._step_index = self._schedule.edits, self._schedule.initial, None
-        self._replica.load_state(state)
+        self._replica.load_state(state, is_compared=self._has_final_writes)
+        self._has_final_writes = False
         if has_incomplete_edits(state):
             for _ in range(_CATCH_UP_COUNT * (not self._positions)):
                 body = Body(self._schedule.position - 1, 0, self._local_steps)
@@ -210,14 +219,16 @@ class LoopLearner:
         factor = min(1.0, (config.rounds - call.position) / config.decay_rounds)
         self._replica.rate_factor = factor if config.rounds < self._config.rounds else 1.0
 
-    def _run_final_writes(self, step: Step) -> LoopCall[None]:
+    def _run_final_writes(self, position: int) -> LoopCall[None]:
         """No round follows the job's last step, so its checkpoint needs the writes after it."""
-        position = step.position + 1
-        is_last = position == override_table(self._config, "training", step.overrides).rounds
-        if is_last and self._is_in_step and self._outcome.result.loops_until_finished:
-            body = Body(position, self._outcome.result.next_step_index, 0)
+        result = self._outcome.result
+        if result.is_loader_empty:
+            self._replica.is_exact = False
+        elif self._is_in_step and result.loops_until_finished:
+            body = Body(position, result.next_step_index, 0)
             yield from self._run_body(body, self._schedule.get_settings(position))
             self._replica.keep_new_buffers()
+            self._has_final_writes = self._replica.is_exact
 
     def _compare_edits(self, settings: Settings, job_edits: Settings, lost_edits: Settings) -> None:
         """Raise InputError if only the loop or only the job has changed an item in this round.
@@ -285,15 +296,20 @@ class LoopLearner:
                 probes = self._offset_counters(body, count)
                 # A first write stays, and replaces that of the round's own body.
                 yield from self._discard_effects(probes) if has_writes else probes
+        if position < self._position and self._outcome.result.reads_round:
+            for example in self._writes.take_examples():
+                yield from self._discard_effects(self._probe_write(example))
         follows_final_writes = not (self._is_in_step or self._is_first_round)
         if has_history and (is_shift or follows_final_writes or self._has_skipped_edit(position)):
             yield from self._discard_effects(self._run_probes(body))
         settings, has_written = schedule.get_settings(position), self._replica.has_written
+        self._writes.copy_parameters()
         if is_restart and not has_history:
             outcome = yield from self._run_first_body(body, settings)
         else:
             outcome = yield from self._run_body(body, settings)
         self._writes.record_round(position, outcome.edits, has_written=has_written)
+        self._writes.record_example(position, body.step_index, settings)
         if outcome.edits and not (self._has_loop_state or self._is_first_round):
             yield from self._check_new_edit(body, settings, outcome)
         # A further body shifts the loop's counters, so it runs only if a repair may follow.
@@ -339,6 +355,12 @@ class LoopLearner:
             snapshot = self._replica.save_state()
             yield from probes
             self._replica.load_state(snapshot)
+
+    def _probe_write(self, example: WriteExample) -> LoopCall[None]:
+        self._replica.load_state(replace(self.save_state(), parameters=example.parameters))
+        body = Body(example.position, example.step_index, self._local_steps)
+        yield from self._run_body(body, example.settings)
+        self._writes.record_probe(example)
 
     def _offset_counters(self, body: Body, count: int) -> LoopCall[None]:
         for _ in range(count):

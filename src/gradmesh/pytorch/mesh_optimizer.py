@@ -1,5 +1,7 @@
 """An optimizer wrapper for programs that have their own training loop and data loader."""
 
+import inspect
+import sys
 import threading
 import warnings
 from collections.abc import Callable, Iterator, Sequence
@@ -20,12 +22,18 @@ from gradmesh.pytorch.background_worker import BackgroundWorker
 from gradmesh.pytorch.batches import count_epoch_positions, start_epoch
 from gradmesh.pytorch.fingerprint import LAYOUT_FILE_NAME, add_module_layout
 from gradmesh.pytorch.loop_learner import BodyResult, LoopLearner
+from gradmesh.pytorch.unwinding import is_loop_unwinding
 from gradmesh.training.pytorch.flat_module import FlatModule, collect_parameters
 from gradmesh.training.pytorch.gradients import find_row_tables
 from gradmesh.training.pytorch.replica import Replica
 from gradmesh.worker.events import describe_result
 from gradmesh.worker.lifecycle import get_worker_index
 from gradmesh.worker.publication import TrainedModel
+
+_LATE_WRITE_MESSAGE = (
+    "the loop's first write to the module follows the job's last step, so `gradmesh export` and "
+    "a later start lack it; save the module in this program"
+)
 
 
 class MeshOptimizer:
@@ -86,7 +94,11 @@ class MeshOptimizer:
         self._is_finished = self._is_running = False
         # The loop's thread, while the final checkpoint waits for its code after the last `step`.
         self._final_thread: threading.Thread | None = None
+        # The exception that the program was handling at that `step`.
+        self._handled_error: BaseException | None = None
         self._reads_round = self._loops_until_finished = False
+        # Whether the job has ended within `step`, and the loop has not read `is_finished` since.
+        self._was_in_last_step = False
         # Whether the loop has read `round` or `is_finished` since its last `step`.
         self._has_read_progress = False
         self.applied_weights: dict[int, float] = {}
@@ -130,7 +142,7 @@ class MeshOptimizer:
 
     def __exit__(self, error_type: object, *_: object) -> None:
         if error_type is None:
-            self._finish_final_body()
+            self._leave_final_body()
             self._check_step_count()
         self.close()
 
@@ -147,6 +159,9 @@ class MeshOptimizer:
     def is_finished(self) -> bool:
         self._loops_until_finished = self._has_read_progress = True
         self._finish_final_body()
+        was_in_last_step, self._was_in_last_step = self._was_in_last_step, False
+        if was_in_last_step and self._replica.has_new_values():
+            warnings.warn(_LATE_WRITE_MESSAGE, RuntimeWarning, stacklevel=2)
         return self._is_finished
 
     @property
@@ -221,6 +236,7 @@ class MeshOptimizer:
         epoch is seeded, so a restarted worker receives the batches of an uninterrupted one.
         """
         self._iterator_count = iterator_number = self._iterator_count + 1
+        is_closed = False
         while not self.is_finished:
             if (position_count := count_epoch_positions(loader)) == 0:
                 self._add_step(is_loader_empty=True)
@@ -240,10 +256,17 @@ class MeshOptimizer:
                             "other loader directly"
                         )
                     self.step_index = self._batch_end_index
+                except GeneratorExit:
+                    is_closed = True
                 finally:
                     if self._iterator_count == iterator_number:
                         self._batch_end_index = None
-                    self._finish_final_body()
+                if is_closed:
+                    self._was_in_last_step = False
+                    if self._worker.finish_loop and is_loop_unwinding(inspect.currentframe()):
+                        self._worker.finish_loop = None
+                    self._leave_final_body()
+                    return
                 if self.is_finished or self.step_index != end_index:
                     break
             else:
@@ -256,10 +279,20 @@ class MeshOptimizer:
         self._is_running = False
 
     def _finish_final_body(self) -> None:
-        """Wait for the job's end, or for the next round if the job was extended."""
-        if self._final_thread is threading.current_thread():
-            self._final_thread = self._worker.finish_loop = None
+        """Wait for the job's end, or for the next round if the job was extended.
+
+        After an exception, the module may have only a part of the writes, or temporary values.
+        """
+        if self._final_thread is not threading.current_thread():
+            return
+        self._worker.finish_loop = None
+        if sys.exception() is self._handled_error:
+            self._final_thread = None
             self._start_body(BodyResult(0.0, self.step_index))
+
+    def _leave_final_body(self) -> None:
+        if self._worker.finish_loop:
+            self._finish_final_body()
 
     def _check_step_count(self) -> None:
         """Refuse the end of a loop whose iterations would have sufficed without repeated rounds."""
@@ -308,6 +341,7 @@ class MeshOptimizer:
         self._start_body(
             BodyResult(mean_loss, self.step_index, is_loader_empty, *flags, zero_label_loss)
         )
+        self._was_in_last_step = self._is_finished and self._loops_until_finished
 
     def _start_body(self, previous: BodyResult | None) -> None:
         """Execute the worker's calls until one needs the loop, or the job has ended."""
@@ -322,7 +356,7 @@ class MeshOptimizer:
         position, self.step_index, self._remaining_step_count = body
         self._round, self._is_running = position // self._training.scheduler_rounds, True
         if not body.step_count:
-            self._final_thread = threading.current_thread()
+            self._final_thread, self._handled_error = threading.current_thread(), sys.exception()
             self._worker.finish_loop = self._finish_final_body
         self._replica.assign_placeholders()
         if self._batch_end_index is not None:

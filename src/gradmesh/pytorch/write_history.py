@@ -1,9 +1,11 @@
 """The occasional writes of a loop, which a flag of its own can prevent it from repeating."""
 
 from dataclasses import dataclass
+from typing import NamedTuple
 
 from torch import Tensor
 
+from gradmesh.arrays import FloatVector
 from gradmesh.errors import InputError
 from gradmesh.training.pytorch.replica import (
     FIRST_WRITE,
@@ -16,6 +18,8 @@ from gradmesh.training.pytorch.schedule import Settings, select_loop_state
 
 # The newest writes keep a copy of their tensors.
 _MAX_COPY_COUNT = 16
+# Each has a copy of the model.
+_MAX_EXAMPLE_COUNT = 4
 # A departure in the round of a write plans its restore point before the write.
 _REPORTED_ROUND_COUNT = 2
 
@@ -30,6 +34,16 @@ class _Write:
     loop_state: Settings
     kind: int
     is_repeatable: bool
+
+
+class WriteExample(NamedTuple):
+    """The inputs of a body that wrote `names`. For these, only a flag prevents a repeat."""
+
+    names: set[str]
+    position: int
+    step_index: int
+    settings: Settings
+    parameters: FloatVector
 
 
 class WriteHistory:
@@ -47,6 +61,40 @@ class WriteHistory:
         self._position: int | None = None
         self._names: set[str] = set()
         self._omitted_names: set[str] = set()
+        self._examples: list[WriteExample] = []
+        self._example_names: set[str] = set()
+        # From before the latest body, the parameters whose next write gives an example.
+        self._earlier_values: dict[str, Tensor] = {}
+
+    def copy_parameters(self) -> None:
+        """Call it before the first body of each run of a round."""
+        names = self._positions.keys() - self._example_names - self._continuous_names
+        flat_module = self._replica.flat_module
+        # A copy of a table would take longer than its round.
+        names -= set(flat_module.layout.sparse_names)
+        parameters = flat_module.module.named_parameters() if names else ()
+        self._earlier_values = {n: item.detach().clone() for n, item in parameters if n in names}
+
+    def record_example(self, position: int, step_index: int, settings: Settings) -> None:
+        """Call it after `record_round`."""
+        write = self._writes.get(position)
+        names = write.names & self._replica.written_samples.keys() if write else set()
+        names = {name for name in names - self._example_names if len(self._positions[name]) > 1}
+        self._example_names |= names
+        if names and len(self._examples) < _MAX_EXAMPLE_COUNT:
+            parameters = self._replica.read_model(self._earlier_values)
+            self._examples.append(WriteExample(names, position, step_index, settings, parameters))
+
+    def take_examples(self) -> list[WriteExample]:
+        """Remove and return those of the tensors that have a write which the model has lost."""
+        positions = self._writes.keys() - self._replica.write_kinds.keys()
+        names = {name for position in positions for name in self._writes[position].names}
+        examples = [example for example in self._examples if example.names & names]
+        self._examples = [example for example in self._examples if not example.names & names]
+        return examples
+
+    def record_probe(self, example: WriteExample) -> None:
+        self._repeatable_names |= example.names & self._replica.written_samples.keys()
 
     def get_kind(self, position: int) -> int:
         return self._writes[position].kind if position in self._writes else 0
@@ -101,8 +149,8 @@ class WriteHistory:
     def find_omitted_values(self, position: int) -> dict[str, Tensor]:
         """Return the results of the round's earlier write that the model and the body lack.
 
-        On another model, a write that depends on the model can rightly be absent. Only a tensor's
-        single write is then taken for that of a flag. Raise InputError if that cannot be assigned.
+        On another model, a write without a flag can rightly be absent, and only a tensor's single
+        write is assigned. Raise InputError for any other.
         """
         replica, write = self._replica, self._writes.get(position)
         if not write or position in replica.write_kinds:
@@ -110,18 +158,20 @@ class WriteHistory:
         # Unlike a parameter, a buffer keeps only what the last body has written.
         buffer_names = self._list_names(write) & replica.flat_module.get_buffers().keys()
         names = (self._omitted_names | buffer_names) - replica.written_samples.keys()
+        values = write.values
         if names and write.samples != (samples := self._read_samples()):
             recurring_names = {name for name in names if len(self._positions[name]) > 1}
-            names -= recurring_names
-            write.names -= recurring_names
+            names -= recurring_names & self._repeatable_names
+            write.names -= recurring_names & self._repeatable_names
+            values = {name: values[name] for name in values.keys() - recurring_names}
         for name in sorted(names):
-            if name not in write.values or write.samples.get(name) != samples.get(name):
+            if name not in values or write.samples.get(name) != samples.get(name):
                 raise InputError(
                     f"round {position} is repeated, but the loop does not write {name!r} again; "
                     "run the program again to resume. If a flag prevents that write, keep it in "
                     "loop_state"
                 )
-        return {name: write.values[name] for name in names}
+        return {name: values[name] for name in names}
 
     def _read_samples(self) -> dict[str, bytes]:
         """Return those from before the last body."""

@@ -22,12 +22,14 @@ class ModuleState(NamedTuple):
         buffer_names: In a state of release 0.6.0, those that the last step has not trained.
         integer_buffers: The integer and boolean buffers that training has changed.
         mask_age: The rounds since one of those may have changed, other than a single counter.
+        written_values: The parameters that the loop wrote before the last step, at that time.
     """
 
     layout: ParameterLayout
     buffer_names: list[str]
     integer_buffers: dict[str, NDArray[Any]]
     mask_age: float
+    written_values: dict[str, NDArray[Any]]
 
 
 def read_module_state(state: LearnerState) -> ModuleState:
@@ -53,16 +55,20 @@ def read_module_state(state: LearnerState) -> ModuleState:
         )
     stepped = set(content.get("stepped_indexes", ()))
     unstepped_names = [name for index, (name, _) in enumerate(tensors) if index not in stepped]
-    integers = {
-        name: np.frombuffer(values, type_name).reshape(shape)
-        for name, (type_name, shape, values) in content.get("integer_buffers", {}).items()
-    }
+    integers, written_values = (
+        {
+            name: np.frombuffer(values, type_name).reshape(shape)
+            for name, (type_name, shape, values) in content.get(key, {}).items()
+        }
+        for key in ("integer_buffers", "written_values")
+    )
     masks = {name for name, item in integers.items() if item.size > 1 or item.dtype == bool}
     return ModuleState(
         ParameterLayout(TensorSpec(name, tuple(shape)) for name, shape in tensors),
         content.get("buffer_names", unstepped_names),
         integers,
         _compute_write_age(content, masks) if masks else math.inf,
+        written_values,
     )
 
 

@@ -5,7 +5,7 @@ It stands in for the decay of the learning rate, and has no effect on training. 
 the spans and the intervals.
 """
 
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from dataclasses import replace
 
 import numpy as np
@@ -57,10 +57,16 @@ def select_average(
 
 
 class AveragingLearner(LearnerWrapper):
-    """A `Learner` that keeps the `average` of another one's models."""
+    """A `Learner` that keeps the `average` of another one's models, or of `read_model`."""
 
-    def __init__(self, learner: Learner, config: TrainingConfig) -> None:
+    def __init__(
+        self,
+        learner: Learner,
+        config: TrainingConfig,
+        read_model: Callable[[], FloatVector] | None = None,
+    ) -> None:
         super().__init__(learner)
+        self._read_model = read_model or learner.get_parameters
         self._config = config
         self.average = learner.get_parameters().copy()
 
@@ -92,7 +98,7 @@ class AveragingLearner(LearnerWrapper):
 
     @np.errstate(invalid="ignore")
     def _update_average(self, weight: float) -> None:
-        parameters = self.get_parameters()
+        parameters = self._read_model()
         for start in range(0, len(parameters), _CHUNK_SIZE):
             average = self.average[start : start + _CHUNK_SIZE]
             change = parameters[start : start + _CHUNK_SIZE] - average

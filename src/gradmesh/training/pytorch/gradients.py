@@ -19,6 +19,8 @@ from gradmesh.training.pytorch.flat_module import FlatModule, find_embeddings, f
 UsedRows = dict[int, Tensor | None]
 
 _NEGATIVE_ZERO_BITS = -(2**31)
+# Half of `ProtocolSettings.max_gradient_value`.
+_MAX_CLIPPED_VALUE = 2.0**34
 _MARKED_VALUE_COUNT = 4096
 
 
@@ -198,6 +200,14 @@ def clip_gradients(gradients: Sequence[Tensor], max_norm: float) -> None:
     factor = (max_norm / (torch.nn.utils.get_total_norm(values) + 1e-6)).clamp(max=1)
     for item in values:
         item.mul_(factor)
+
+
+def limit_magnitude(parts: Sequence[FloatVector], weight: float) -> None:
+    """Scale a gradient that a total cannot hold. It still sets the direction of a clipped mean."""
+    magnitude = weight * max(float(max(p.max(initial=0), -p.min(initial=0))) for p in parts)
+    if _MAX_CLIPPED_VALUE < magnitude < np.inf:
+        for part in parts:
+            part *= _MAX_CLIPPED_VALUE / magnitude
 
 
 def _create_placeholder(parameter: Tensor) -> Tensor:

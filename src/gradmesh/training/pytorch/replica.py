@@ -7,7 +7,8 @@ body changes either travels in a `Report`, or is a write that every worker makes
 `encode_content` for these keys, with values as `serialization` packs them:
 
     format_version, step_count, stepped_indexes, tolerances, has_written, has_ever_written,
-    may_edit_after_step, write_kinds, tensors and buffer_names (for an export)   (`Replica`)
+    may_edit_after_step, write_kinds, written_names, and for an export tensors, buffer_names and
+    written_values                                                               (`Replica`)
     position, scheduler_types, initial_settings, settings, edits, last_edit      (`Schedule`)
     optimizer_types, states, extras, attributes, medians                         (`OptimizerState`)
     integer_buffers, averaged_buffers, statistic_buffers, late_step_counts       (`SharedBuffers`)
@@ -45,6 +46,7 @@ from gradmesh.training.pytorch.gradients import (
     UsedRows,
     clip_gradients,
     convert_gradient,
+    limit_magnitude,
 )
 from gradmesh.training.pytorch.optimizer_state import OptimizerState
 from gradmesh.training.pytorch.parameter_checks import ParameterChecks, Samples
@@ -74,6 +76,8 @@ _DEFAULT_CONTENT: dict[str, Any] = {
     **dict.fromkeys(["scheduler_types", "optimizer_types", "initial_settings", "last_edit"]),
     **{name: [] for name in ("stepped_indexes", "edits", "states", "extras", "write_kinds")},
     **{name: {} for name in ("settings", "attributes", "medians", "integer_buffers")},
+    "written_names": [],
+    "written_values": {},
 }
 
 
@@ -114,6 +118,9 @@ class Replica:
         is_exact: False from a step that lacked a necessary body until the next load.
         has_ever_written: Whether the report of any step had `has_written` or `buffer_digests`.
         has_written: Whether a body has changed a parameter or the optimizer since the last step.
+        has_run_body: Whether a body has computed a gradient since the last step or load.
+        retains_written_values: Whether an export needs the writes that follow a step. A module
+            that writes in its forward pass repeats them itself.
         write_kinds: Those of the latest occasional writes that the model has, by round.
         written_samples: What the last body has written, each parameter with its earlier sample.
         may_edit_after_step: That of the last step's report.
@@ -155,6 +162,10 @@ class Replica:
         self.write_kinds: dict[int, int] = {}
         self._new_buffers: dict[str, Tensor] = {}
         self.written_samples: dict[str, bytes] = {}
+        self.retains_written_values = False
+        # The parameters written since the last step, and the values of those written before it.
+        self._written_names: set[str] = set()
+        self._written_values: dict[str, Tensor] = {}
         self._record_state({})
 
     def start_body(
@@ -165,6 +176,7 @@ class Replica:
         for name in values.keys() - buffers.keys():
             self.flat_module.module.get_parameter(name).data.copy_(values[name])
             self.has_written = True
+            self._written_names.add(name)
         # A second body must repeat no write, and an extension of the job no one-time write.
         self._is_extension = self.write_kinds.get(position) == FIRST_WRITE
         self._snapshot = self.save_state() if self.has_written or self._is_extension else None
@@ -207,8 +219,15 @@ class Replica:
             self.program.write_values(settings)
         self._snapshot, self._hook_count = None, self._optimizer_state.count_hooks()
         self.has_written |= has_written and not self._is_extension
-        self._has_run_body, self._new_buffers = self.gradient_sum.minibatch_count > 0, new_buffers
+        if self.retains_written_values and not self._is_extension:
+            self._written_names.update(self.written_samples)
+        self.has_run_body, self._new_buffers = self.gradient_sum.minibatch_count > 0, new_buffers
         return has_written
+
+    def has_new_values(self) -> bool:
+        """Return whether the program has written to the module outside a body."""
+        samples = self._checks.read_samples()
+        return samples.tobytes() != self._samples.tobytes() or bool(self._buffers.copy_new_values())
 
     def keep_new_buffers(self) -> None:
         """Apply the last body's writes to buffers, if no step will."""
@@ -234,9 +253,11 @@ class Replica:
 
         `reports_buffers` makes an equal change of a buffer exact, but its replay then needs a body.
         """
-        if not self._has_run_body:
+        if not self.has_run_body:
             return Gradient(None, 0.0, next_step_index, weight)
         values, tables, usage = self.gradient_sum.compute_mean()
+        if self._max_gradient_norm is not None:
+            limit_magnitude([values, *(rows.values for rows in tables)], weight)
         changes, remainders = self._buffer_changes
         views = self._buffers.dense_layout.split_vector(values) if changes else {}
         for name, change in changes.items():
@@ -288,7 +309,7 @@ class Replica:
 
     def needs_body(self, step: Step) -> bool:
         """Whether the step follows writes, or uses hooks, that only a body can give this worker."""
-        if self._has_run_body:
+        if self.has_run_body:
             return False
         report, _ = self._decode_report(step)
         lacks_objects = report.hook_count > self._hook_count or self.schedule.lacks_functions
@@ -351,6 +372,7 @@ class Replica:
             if self.flat_module.parameters[index].requires_grad or index in report.frozen_indexes
         ]
         self.gradient_sum.clear_sum()
+        self._copy_written_values()
         used = self._run_optimizers(step, indexes)
         self.schedule.finish_step(step.position)
         self._checks.check_finite_values(used, step.position)
@@ -372,22 +394,42 @@ class Replica:
     def get_parameters(self) -> FloatVector:
         return self.flat_module.create_vector()
 
+    def read_exported_model(self) -> FloatVector:
+        """A parameter that the loop has written, as by a mask, is as before the last step."""
+        return self.read_model(self._written_values)
+
+    def read_model(self, replacements: Mapping[str, Tensor]) -> FloatVector:
+        tensors = self.flat_module.layout.split_vector(vector := self.get_parameters())
+        for name, values in replacements.items():
+            tensors[name][...] = values.numpy(force=True)
+        return vector
+
     def save_state(self) -> LearnerState:
         parts = encode_content(self._export_content())
         return LearnerState(self.flat_module.create_vector(), parts, self.is_exact)
 
-    def load_state(self, state: LearnerState) -> None:
+    def load_state(self, state: LearnerState, *, is_compared: bool = False) -> None:
+        """With `is_compared`, raise InputError if the same step has other parameters there."""
         content = _DEFAULT_CONTENT | decode_content(state.optimizer_parts, self.flat_module.device)
         if content["format_version"] != FORMAT_VERSION:
             raise InputError(
                 f"the PyTorch state has the format version {content['format_version']}, expected "
                 f"{FORMAT_VERSION}; install the release that wrote it"
             )
-        self._has_jumped |= content["step_count"] != self.step_count
+        self._has_jumped |= (has_jumped := content["step_count"] != self.step_count)
+        samples, tolerances = self._samples, self._checks.tolerances.copy()
         self.flat_module.load_vector(state.parameters)
         self._load_content(content)
         self.is_exact = state.is_exact
         self._record_state(dict.fromkeys(content["stepped_indexes"]))
+        if is_compared and not has_jumped:
+            projections = self._checks.project_samples(self._samples)
+            self._checks.compare_samples(samples, projections, self.schedule.position, tolerances)
+
+    def _copy_written_values(self) -> None:
+        names, self._written_names = self._written_names, set()
+        parameters = self.flat_module.module.named_parameters() if names else ()
+        self._written_values = {n: item.detach().clone() for n, item in parameters if n in names}
 
     def _export_content(self) -> dict[str, Any]:
         content: dict[str, Any] = {
@@ -401,6 +443,8 @@ class Replica:
             "has_ever_written": self.has_ever_written,
             "may_edit_after_step": self.may_edit_after_step,
             "write_kinds": list(self.write_kinds.items()),
+            "written_names": sorted(self._written_names),
+            "written_values": self._written_values,
         }
         for part in (self.schedule, self._optimizer_state, self._buffers):
             content |= part.export_content()
@@ -414,6 +458,8 @@ class Replica:
         self.has_ever_written = content["has_ever_written"]
         self.may_edit_after_step = content["may_edit_after_step"]
         self.write_kinds = dict(content["write_kinds"])
+        self._written_names = set(content["written_names"])
+        self._written_values = content["written_values"]
 
     def _record_state(self, used: UsedRows) -> None:
         """Make the current values those against which the next body's writes are detected."""
@@ -423,7 +469,7 @@ class Replica:
             **self._buffers.compute_signatures(),
             OPTIMIZER_STATE_NAME: self._optimizer_state.compute_signature(),
         }
-        self._has_run_body = False
+        self.has_run_body = False
         self._own_report = None
         self._new_buffers = {}
 

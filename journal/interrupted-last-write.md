@@ -1,0 +1,21 @@
+# One interrupted worker removed the last write from every model
+
+**Found by** an independent test of the PyTorch clients. Three loops pruned after their last step. After a kill, a SIGTERM or an exception of one of them there, or with an empty loader, all ended unpruned and exited with 0.
+last-write-of-a-loop.md had introduced it.
+
+**Cause.** The code after the last step is part of no round, so nothing compared it. A worker that had not run all of it still offered its checkpoint, and was the first to do so.
+
+| Case | Fix |
+|---|---|
+| A restarted process replayed the last step without its loop | A loop that has written runs the last round's body, so that it waits in that `step` |
+| An empty loader | Its state is inexact, so it takes the others' checkpoint |
+| `close` submitted a partial body | After an exception or a SIGTERM it stops the worker instead, and the restart runs that code again |
+| Workers write different values | A worker whose own result differs from the certified one raises `InputError`, as in any other round |
+
+An exception and a `break` both close the generator of `iterate_batches`, and `sys.exception` shows neither. Treating both as an interruption would keep a loop that breaks from ever finishing.
+Deferring the decision to `close` would let the whole job wait for the code after the loop. So the generator looks for a traceback at the loop's current instruction, once in a job.
+
+**Limits.** `sys.exit` outside a `with` block, or an exception that is caught while a variable holds the iterator, counts as a `break`. The comparison then reports a differing result at the other workers.
+A first write after the last step only warns. Waiting for that code in every loop would end loops that break at the last round before a repair has extended the job.
+
+**Tests:** `tests/pytorch/test_final_writes.py`.

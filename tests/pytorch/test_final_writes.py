@@ -1,0 +1,142 @@
+"""The job's result has a loop's whole code after the last `step`, whatever a worker suffers."""
+
+import subprocess
+import sys
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+
+import pytest
+import torch
+from safetensors.torch import load_file
+from torch import nn
+from torch.utils.data import DataLoader
+
+import gradmesh
+from gradmesh.errors import InputError
+from gradmesh.pytorch import MeshOptimizer
+from tests.workspace import wait_until
+
+# A checkpoint lies between the two writes.
+LAST_ROUND = 100
+KEYS = f"rounds = {LAST_ROUND}\nlocal_steps = 1\n[network]\nlinger_seconds = 2"
+# Each step subtracts 1, and round 3 and the last one then halve the value.
+PLAIN_RESULT = (-3 / 2 - (LAST_ROUND - 3)) / 2
+
+
+def run_loop(directory, index, run_last_code=lambda _: None, row_count=9, form="inline"):
+    model = nn.ParameterList([torch.zeros(1)])
+    paths = directory / f"kits/worker-{index}", directory / f"state-{index}"
+    optimizer = MeshOptimizer(model, torch.optim.SGD(model.parameters(), 1.0), *paths)
+
+    def create_batches():
+        if form == "while":
+            return iter(lambda: optimizer.is_finished, True)
+        batches = optimizer.iterate_batches(DataLoader(range(row_count)))
+        return (batch for batch in batches) if form == "wrapped" else batches
+
+    try:
+        for _ in create_batches():
+            model[0].backward()
+            optimizer.step()
+            if optimizer.round == LAST_ROUND:
+                run_last_code(model[0].data)
+            if optimizer.round in (3, LAST_ROUND):
+                model[0].data.mul_(0.5)
+    finally:
+        optimizer.close()
+    return model[0].item()
+
+
+def raise_error(_):
+    raise OSError
+
+
+@pytest.mark.parametrize("form", ["inline", "wrapped", "while"])
+def test_a_restart_completes_the_last_code_after_an_exception(provision_kits, tmp_path, form):
+    provision_kits(tmp_path, 1, KEYS)
+    with pytest.raises(OSError):
+        run_loop(tmp_path, 0, raise_error, form=form)
+    assert [run_loop(tmp_path, 0, form=form) for _ in range(2)] == [PLAIN_RESULT] * 2
+
+
+@pytest.mark.parametrize("fault", ["raise_signal(SIGKILL)", "raise_signal(SIGTERM)", "1 / 0"])
+def test_a_restart_completes_the_last_code_of_an_ended_process(provision_kits, tmp_path, fault):
+    provision_kits(tmp_path, 1, KEYS)
+    program = f"""
+import sys, torch
+from signal import *
+from gradmesh.pytorch import MeshOptimizer
+model = torch.nn.ParameterList([torch.zeros(1)])
+optimizer = MeshOptimizer(model, torch.optim.SGD(model.parameters(), 1.0), *sys.argv[1:])
+while not optimizer.is_finished:
+    model[0].backward()
+    optimizer.step()
+    optimizer.round == {LAST_ROUND} and {fault}
+    optimizer.round == 3 and model[0].data.mul_(0.5)
+"""
+    paths = tmp_path / "kits/worker-0", tmp_path / "state-0"
+    subprocess.run([sys.executable, "-c", program, *paths], check=False, capture_output=True)
+    assert run_loop(tmp_path, 0) == PLAIN_RESULT
+
+
+def test_a_worker_with_an_empty_loader_takes_the_last_write(provision_kits, tmp_path):
+    provision_kits(tmp_path, 2, KEYS)
+
+    def run_worker(index):
+        return run_loop(tmp_path, index, row_count=9 * index)
+
+    with ThreadPoolExecutor(2) as executor:
+        assert list(executor.map(run_worker, range(2))) == [PLAIN_RESULT] * 2
+
+
+def test_last_writes_that_differ_between_workers_are_refused(provision_kits, tmp_path):
+    provision_kits(tmp_path, 2, KEYS)
+    with ThreadPoolExecutor(2) as executor:
+        futures = [
+            executor.submit(run_loop, tmp_path, i, lambda x, i=i: x.add_(9 * i)) for i in (0, 1)
+        ]
+        with pytest.raises(InputError, match=f"differs from the job's in round {LAST_ROUND}"):
+            futures[1].result()
+
+
+@pytest.mark.parametrize("mode", ['mode = "continuous"', "rounds = 100_000_000"])
+def test_a_running_export_has_the_write_after_each_step(provision_kits, workspace, mode):
+    provision_kits(workspace.path, 1, f"{mode}\nlocal_steps = 1\n[network]\nlinger_seconds = 2")
+    is_cancelled = threading.Event()
+
+    def run_worker():
+        model = nn.ParameterDict({"weight": torch.ones(2)})
+        sgd = torch.optim.SGD(model.parameters(), 1.0)
+        with MeshOptimizer(model, sgd, "kits/worker-0", "state-0") as optimizer:
+            while not is_cancelled.is_set():
+                model["weight"].sum().backward()
+                optimizer.step()
+                model["weight"].data[0] = 0
+
+    def export_model():
+        with suppress(gradmesh.GradmeshError):
+            return gradmesh.export_model("state-0", "model.safetensors").position > 50
+
+    with ThreadPoolExecutor(1) as executor:
+        executor.submit(run_worker)
+        try:
+            wait_until(export_model, "a checkpoint")
+        finally:
+            is_cancelled.set()
+    masked, trained = load_file("model.safetensors")["weight"]
+    assert masked == 0 and trained < -30
+
+
+def test_a_first_write_after_the_last_step_is_reported(provision_kits, tmp_path):
+    provision_kits(tmp_path, 1, KEYS)
+    model = nn.ParameterList([torch.zeros(1)])
+    paths = tmp_path / "kits/worker-0", tmp_path / "state"
+    optimizer = MeshOptimizer(model, torch.optim.SGD(model.parameters(), 1.0), *paths)
+    with optimizer, pytest.warns(RuntimeWarning, match="first write .* follows the job's last"):
+        for _ in optimizer.iterate_batches(DataLoader(range(9))):
+            model[0].backward()
+            optimizer.step()
+            if optimizer.round == LAST_ROUND:
+                model[0].data.mul_(0.5)
+    assert model[0].item() == -LAST_ROUND / 2
