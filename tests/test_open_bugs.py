@@ -5,9 +5,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-import gradmesh
 from gradmesh.errors import DivergenceError, InputError
-from gradmesh.provisioning.kit import load_kit
 from tests.compatibility import test_earlier_absences as earlier_absences
 from tests.data.splits import apply_change, open_worker, read_rows, write_rows
 from tests.launcher.test_changed_runs import list_shards
@@ -32,16 +30,6 @@ def test_steps_after_a_restore_have_the_rows_of_expired_files(tmp_path):
         apply_change(worker, 100)
     with open_worker(tmp_path, "identifier") as worker:
         assert read_rows(worker.shard, range(10)) == expected
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an index has one weight")
-def test_an_update_gives_a_shard_the_weight_of_its_rows(workspace):
-    workspace.create_weight_job([10, 10], data='weighting = "rows"')
-    list_shards()
-    workspace.write_unit_shard("larger.csv", 1, 2, 30)
-    gradmesh.update_member("run", 1, data_path="larger.csv")
-    weights = load_kit(Path("run/kits")).create_membership().objective_weights
-    assert weights[1] == pytest.approx(3 * weights[0])
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="labels may arrive late")

@@ -182,29 +182,63 @@ def scale_row_count(
 
     The weights of `others` follow from their signed row counts, however they have grown since.
     """
-    kit = cluster.kit
-    if kit.manifest.job.data.weighting != "rows" or not shard.row_count:
+    if cluster.kit.manifest.job.data.weighting != "rows" or not shard.row_count:
         return shard.row_count
-    signed_counts = {index: kit.get_row_count(index) for index in others}
+    if ratios := _compute_growth_ratios(cluster, others):
+        weights = [cluster.membership.objective_weights[index] for index in ratios]
+        growth = np.average(list(ratios.values()), weights=weights)
+        return max(1, round(shard.row_count / float(growth)))
+    if predecessor is not None and (row_count := _get_signed_row_count(cluster, predecessor)):
+        return row_count
+    _warn_of_unknown_growth(shard)
+    return shard.row_count
+
+
+def scale_updated_row_count(
+    cluster: Cluster, shard: ShardStatistics, others: Mapping[int, PresentShard]
+) -> int:
+    """As `scale_row_count`, but a row gets the weight that it has in the least changed shard.
+
+    The others may await their own update. The weights then agree after the last one, in any order.
+    """
+    ratios = _compute_growth_ratios(cluster, others).values()
+    if others and not ratios:
+        _warn_of_unknown_growth(shard)
+    growth = min(ratios, key=lambda ratio: max(ratio, 1 / ratio), default=1.0)
+    return max(1, round(shard.row_count / growth))
+
+
+def _warn_of_unknown_growth(shard: ShardStatistics) -> None:
+    _logger.warning(
+        "no member has reported its rows, so the weight of %s is relative to the shards as "
+        "they were signed. If they have grown, run `gradmesh members update` for this worker "
+        "while they run",
+        shard.path,
+    )
+
+
+def _get_signed_row_count(cluster: Cluster, index: int) -> int:
+    """Return the one that gives a member or a former one its latest weight."""
+    row_weight = cluster.kit.manifest.compute_objective_weight(1)
+    return round(cluster.membership.objective_weights[index] / row_weight)
+
+
+def _compute_growth_ratios(
+    cluster: Cluster, shards: Mapping[int, PresentShard]
+) -> dict[int, float]:
+    """Divide the present row counts that are known by the signed ones."""
     ratios = {
-        index: row_count / signed_counts[index]
-        for index, other in others.items()
-        if signed_counts[index] and (row_count := _count_present_rows(cluster, other))
+        index: row_count / signed_count
+        for index, shard in shards.items()
+        if (signed_count := _get_signed_row_count(cluster, index))
+        and (row_count := _count_present_rows(cluster, shard))
     }
-    if not ratios:
-        if predecessor is not None and (row_count := kit.get_row_count(predecessor)):
-            return row_count
-        _logger.warning(
-            "no member has reported its rows, so the weight of %s is relative to the shards as "
-            "they were signed. If they have grown, remove this worker, and add it while they run",
-            shard.path,
-        )
-        return shard.row_count
     # Reports are not signed, so the extreme ones count as the nearest that must be true.
     ordered, false_count = sorted(ratios.values()), cluster.count_false_answers(len(ratios))
-    limited = np.clip(list(ratios.values()), ordered[false_count], ordered[-1 - false_count])
-    growth = np.average(limited, weights=[signed_counts[index] for index in ratios])
-    return max(1, round(shard.row_count / float(growth)))
+    return {
+        index: min(max(ratio, ordered[false_count]), ordered[-1 - false_count])
+        for index, ratio in ratios.items()
+    }
 
 
 def _count_present_rows(cluster: Cluster, shard: PresentShard) -> int | None:

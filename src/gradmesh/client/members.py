@@ -27,6 +27,7 @@ from gradmesh.client.member_shards import (
     describe_shard,
     find_predecessor,
     scale_row_count,
+    scale_updated_row_count,
 )
 from gradmesh.client.present_shards import PresentShard, describe_present_shards, fetch_fingerprints
 from gradmesh.client.removals import list_members_with_rows, plan_removal
@@ -105,7 +106,7 @@ def add_member(
 def update_member(
     path: Path, index: int, *, data_path: Path | None = None, statistics_path: Path | None = None
 ) -> None:
-    """Sign a member's shard again, after it was split or replaced. Its weight does not change."""
+    """Sign a member's shard again, after it was split or replaced."""
     with open_authority(path) as (cluster, authority):
         member = _get_member(cluster, index)
         shard = describe_shard(cluster, index, data_path, statistics_path)
@@ -288,18 +289,18 @@ def _sign_update(
     cluster: Cluster, authority: Authority, member: Member, shard: ShardStatistics
 ) -> Kit:
     check_job_is_unfinished(cluster)
-    signed_row_count = cluster.kit.get_row_count(member.index)
-    if cluster.kit.manifest.job.data.weighting == "rows" and shard.row_count != signed_row_count:
-        _logger.warning(
-            "worker %d has %d rows, but keeps the weight of %d; to change its weight, remove it, "
-            "and add its shard again",
-            member.index,
-            shard.row_count,
-            signed_row_count,
-        )
-    weight = cluster.membership.objective_weights[member.index]
-    member = describe_added_member(cluster.kit.manifest, member, shard, weight)
-    return sign_amendment(cluster.kit, authority, "update", member, shard)
+    manifest, new_weight = cluster.kit.manifest, None
+    if manifest.job.data.weighting == "rows":
+        indexes = cluster.membership.members.keys() - {member.index}
+        others = describe_present_shards(cluster, indexes)
+        row_count = scale_updated_row_count(cluster, shard, others)
+        check_objective_weight(cluster, shard, row_count)
+        new_weight = manifest.compute_objective_weight(row_count)
+    weight = new_weight or cluster.membership.objective_weights[member.index]
+    member = describe_added_member(manifest, member, shard, weight)
+    return sign_amendment(
+        cluster.kit, authority, "update", member, shard, objective_weight=new_weight
+    )
 
 
 def _get_member(cluster: Cluster, index: int) -> Member:

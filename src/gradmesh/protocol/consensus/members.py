@@ -57,6 +57,7 @@ class Amendment(Struct, frozen=True):
         checkpoint_index: The entry whose checkpoint a "restore" continues from.
         predecessor_index: The former member whose shard, and so whose debt, an added one takes.
         overrides: The new values of a "set" or a "finish".
+        objective_weight: The member's weight from an "update" on. None keeps it.
     """
 
     version: int
@@ -68,6 +69,7 @@ class Amendment(Struct, frozen=True):
     checkpoint_index: int = 0
     predecessor_index: int | None = None
     overrides: Overrides = {}
+    objective_weight: float | None = None
 
 
 class AmendmentConflictError(ValueError):
@@ -94,13 +96,18 @@ class Membership:
         self.allowances: dict[int, float] = {}
         # The weight of each worker in the objective. It is 1 for one that is not listed.
         self.objective_weights: dict[int, float] = {}
+        # Those that an "update" has set, and what each of those workers had at first.
+        self.updated_weights: dict[int, float] = {}
+        self._initial_weights: dict[int, float] = {}
         # Whether a worker has rows, if the manifest or its amendment says so.
         self.has_rows: dict[int, bool] = {}
         self.overrides: Overrides = {}
         self.signed_amendments: list[bytes] = []
         self.amendments: list[Amendment] = []
         self._verify_amendment = verify_amendment
-        self._history = [(tuple(self.members.values()), dict(self.allowances))]
+        self._history = [
+            (tuple(self.members.values()), dict(self.allowances), self.updated_weights)
+        ]
 
     @property
     def version(self) -> int:
@@ -137,14 +144,27 @@ class Membership:
                 self.allowances[index] = amendment.allowance
             elif amendment.action in ("remove", "revoke"):
                 self.former_members[index] = self.members.pop(index, amendment.member)
+            if is_update and amendment.objective_weight is not None:
+                self._update_weight(index, amendment.objective_weight)
             if amendment.action == "revoke":
                 self.revoked_indexes.add(index)
             self.overrides = self.overrides | amendment.overrides
             self.signed_amendments.append(signed)
             self.amendments.append(amendment)
-            self._history.append((tuple(self.members.values()), dict(self.allowances)))
+            members = tuple(self.members.values())
+            self._history.append((members, dict(self.allowances), self.updated_weights))
             applied.append(amendment)
         return applied
+
+    def _update_weight(self, index: int, weight: float) -> None:
+        """It replaces the dictionaries, which the copies of earlier versions share."""
+        self._initial_weights = self._initial_weights | {index: self.get_initial_weight(index)}
+        self.updated_weights = self.updated_weights | {index: weight}
+        self.objective_weights = self.objective_weights | {index: weight}
+
+    def get_initial_weight(self, index: int) -> float:
+        """Return the objective weight with which a worker was provisioned or added."""
+        return self._initial_weights.get(index, self.objective_weights.get(index, 1.0))
 
     def compute_latest_digest(self) -> bytes:
         return compute_digest(self.signed_amendments[-1]) if self.signed_amendments else b""
@@ -183,7 +203,7 @@ class Membership:
 
     def copy_version(self, version: int) -> "Membership":
         """Return the members and the dial rules after the first `version` amendments."""
-        members, allowances = self._history[version]
+        members, allowances, updated_weights = self._history[version]
         copy = Membership(self.sites.values(), members, self._verify_amendment)
         copy.allowances = dict(allowances)
         named = (item.member.index for item in self.amendments[:version])
@@ -195,6 +215,10 @@ class Membership:
         copy.signed_amendments = self.signed_amendments[:version]
         copy.amendments, copy._history = self.amendments[:version], self._history[: version + 1]
         copy.objective_weights, copy.has_rows = self.objective_weights, self.has_rows
+        copy.updated_weights, copy._initial_weights = updated_weights, self._initial_weights
+        if self._initial_weights:
+            copy.objective_weights = self.objective_weights | self._initial_weights
+            copy.objective_weights |= updated_weights
         return copy
 
     def get_allowance(self, index: int, job_allowances: Mapping[int, float]) -> float:

@@ -57,7 +57,7 @@ def add_member(workers: Table, member: Member, membership: Membership) -> None:
     _record_rate(workers, member)
     index = member.index
     row, has_rows = workers[index], membership.has_rows.get(index)
-    row["objective_weight"] = membership.objective_weights.get(index, 1.0)
+    row["objective_weight"] = membership.get_initial_weight(index)
     row["shard_index"], row["is_member"] = index, True
     row["has_rows"], row["is_empty"] = has_rows is True, has_rows is False
 
@@ -74,6 +74,8 @@ def amend_workers(workers: Table, amendment: Amendment, membership: Membership) 
         workers["is_member"][index] = False
     elif amendment.action == "update":
         _record_rate(workers, amendment.member)
+        if amendment.objective_weight is not None:
+            workers["objective_weight"][index] = amendment.objective_weight
     elif amendment.action == "add":
         add_member(workers, amendment.member, membership)
         if (predecessor := amendment.predecessor_index) is not None:

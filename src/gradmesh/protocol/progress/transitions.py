@@ -80,6 +80,9 @@ class _TransitionBuilder:
             self._snapshots[index] = replace(item, model=model)
         if amendment.action in ("set", "finish"):
             self._change_settings(amendment)
+        if amendment.objective_weight is not None:
+            # The totals have the former weight.
+            self._invalidate_totals()
         if not steering.keeps_steps_repeatable(amendment):
             self._prevent_restores()
             ledger.earlier_rates = ()

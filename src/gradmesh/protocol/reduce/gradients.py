@@ -31,12 +31,12 @@ _MAX_ATTEMPTS = 20
 def compute_contribution(
     learner: Learner, task: GradientTask, index: int, context: RoundContext
 ) -> tuple[Contribution, Lookahead | None]:
-    limit, layout = context.settings.max_gradient_value, context.layout
+    layout = context.layout
     calibration = (
         _compute_calibration(learner, task, index, context) if needs_calibration(context) else None
     )
-    (gradient, magnitude), vector = _compute_gradient(learner, task, limit, _MAX_ATTEMPTS), None
-    weight_factor = context.plan.weight_factors.get(index, 1.0)
+    gradient, magnitude = _compute_gradient(learner, task, index, context, _MAX_ATTEMPTS)
+    weight_factor, vector = context.plan.weight_factors.get(index, 1.0), None
     scale = gradient.weight * weight_factor
     if gradient.values is not None:
         bits = list_push_bits(context.settings.tracking, layout)
@@ -74,18 +74,21 @@ def _compute_calibration(
     )
     # A ranking loss needs both labels. Any other error recurs with the true labels.
     with suppress(Exception):
-        gradient, _ = _compute_gradient(learner, task, context.settings.max_gradient_value, 1)
+        gradient, _ = _compute_gradient(learner, task, index, context, 1)
         if gradient.values is not None:
             return create_calibration(gradient, learner.get_parameters(), context, index)
     return None
 
 
 def _compute_gradient(
-    learner: Learner, task: GradientTask, limit: float, attempt_count: int
+    learner: Learner, task: GradientTask, index: int, context: RoundContext, attempt_count: int
 ) -> tuple[Gradient, float]:
     """Also return its magnitude. Skipping a large but finite one would change the objective."""
+    limit, weights = context.settings.max_gradient_value, context.roster.membership.updated_weights
     for _ in range(attempt_count):
         gradient = learner.compute_gradient(task)
+        if index in weights:
+            gradient = replace(gradient, weight=weights[index])
         if gradient.values is None:
             return gradient, 0.0
         if gradient.weight == 0:

@@ -48,7 +48,7 @@ def is_small_job(workers: Table) -> bool:
 
 def add_member(workers: Table, index: int, membership: Membership) -> None:
     row, has_rows = workers[index], membership.has_rows.get(index)
-    row["objective_weight"] = membership.objective_weights.get(index, 1.0)
+    row["objective_weight"] = membership.get_initial_weight(index)
     row["shard_index"], row["is_member"] = index, True
     row["has_rows"], row["is_empty"] = has_rows is True, has_rows is False
 

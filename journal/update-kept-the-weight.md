@@ -1,0 +1,17 @@
+# `members update` kept a worker's row weight
+
+**Found by** a review of the known limits, by reading.
+
+**How it showed.** With `data.weighting = "rows"`, a shard that was replaced by one of three times the rows kept its weight, with a warning.
+After a split, the remainder kept the weight of the whole, and the added half got its own as well.
+
+**Cause.** An index had one weight for the job's life, which its learner got at the start.
+
+**Fix.** An "update" signs the new weight. Each version of the members has its own weights, the worker scales its gradient by that of its term, and the entry invalidates the totals that have the former one.
+An update of 0.6.0 has no weight, and keeps the earlier one. The ledger records an added worker with its first weight, because a replay knows later amendments too.
+
+The weight must be relative to shards that may have grown since they were signed. `members add` divides by their mean growth.
+For an update that would depend on the order: with 10 signed rows each and 30, 30 and 10 present ones, it gives 15, 19 and 10 by arithmetic.
+So an update divides by the growth of the shard that has changed least, which gives the same ratios in any order.
+
+**Tests.** `tests/client/test_updated_weights.py`. Its first test compares the model of a real run with the shards' row counts.
