@@ -15,6 +15,12 @@ last-write-of-a-loop.md had introduced it.
 An exception and a `break` both close the generator of `iterate_batches`, and `sys.exception` shows neither. Treating both as an interruption would keep a loop that breaks from ever finishing.
 Deferring the decision to `close` would let the whole job wait for the code after the loop. So the generator looks for a traceback at the loop's current instruction, once in a job.
 
+The same test found that a SIGTERM there waited for the job's end without a timeout, which the third row fixes too.
+
+**An extension made the last write twice.** The job decides on a repair after that code has run, so a frozen scale ended at 4 instead of 2. Discarding the second write, as in other rounds, would be wrong here:
+the extension would train a final pruning away. So the state has the values from before the write, and an extension returns to them. A write that a flag then suppresses is assigned or refused, as after a restore.
+A write to `optimizer.state` is not undone.
+
 **Limits.** `sys.exit` outside a `with` block, or an exception that is caught while a variable holds the iterator, counts as a `break`. The comparison then reports a differing result at the other workers.
 A first write after the last step only warns. Waiting for that code in every loop would end loops that break at the last round before a repair has extended the job.
 

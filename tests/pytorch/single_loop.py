@@ -13,7 +13,15 @@ class SingleLoop:
     """A `Learner`. `run_body` takes the round, and sets the gradients."""
 
     def __init__(
-        self, module, optimizer, run_body, schedulers=(), reads_round=True, rank=0, loop_state=None
+        self,
+        module,
+        optimizer,
+        run_body,
+        schedulers=(),
+        reads_round=True,
+        rank=0,
+        loop_state=None,
+        round_count=10_000,
     ):
         self.optimizers = optimizer if isinstance(optimizer, list) else [optimizer]
         self.replica = Replica(
@@ -29,7 +37,7 @@ class SingleLoop:
             "has_initial_values": True,
         }
         self.learner = LoopLearner(
-            self.replica, 1.0, TrainingConfig(local_steps=1), **flags, rank=rank
+            self.replica, 1.0, TrainingConfig(local_steps=1, rounds=round_count), **flags, rank=rank
         )
         self.run_body, self.reads_round = run_body, reads_round
         self.get_parameters, self.save_state = self.learner.get_parameters, self.learner.save_state
@@ -41,7 +49,8 @@ class SingleLoop:
                 self.step_index = body.step_index
                 self.run_body(body.position)
                 parameters = collect_parameters(self.optimizers)
-                self.replica.gradient_sum.add_gradients(parameters, may_keep=True)
+                if body.step_count:
+                    self.replica.gradient_sum.add_gradients(parameters, may_keep=True)
                 body = call.send(BodyResult(0.0, body.step_index + 1, reads_round=self.reads_round))
         except StopIteration as stop:
             return stop.value

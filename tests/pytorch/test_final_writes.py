@@ -15,6 +15,7 @@ from torch.utils.data import DataLoader
 import gradmesh
 from gradmesh.errors import InputError
 from gradmesh.pytorch import MeshOptimizer
+from tests.pytorch.single_loop import SingleLoop
 from tests.workspace import wait_until
 
 # A checkpoint lies between the two writes.
@@ -140,3 +141,43 @@ def test_a_first_write_after_the_last_step_is_reported(provision_kits, tmp_path)
             if optimizer.round == LAST_ROUND:
                 model[0].data.mul_(0.5)
     assert model[0].item() == -LAST_ROUND / 2
+
+
+class FinalWriteProgram:
+    """Clamps a weight after each step, and doubles `target` after the last one."""
+
+    def __init__(self, target, has_flag, state=None):
+        self.module = nn.ParameterDict({"clamped": torch.ones(1), "weight": torch.ones(1)})
+        self.module["frozen"] = nn.Parameter(torch.ones(1), requires_grad=False)
+        self.module.register_buffer("scale", torch.ones(1))
+        self.target, self.has_flag, self.is_done = getattr(self.module, target), has_flag, False
+        sgd = torch.optim.SGD([self.module.clamped, self.module.weight], 1.0)
+        self.loop = SingleLoop(self.module, sgd, self.run_body, round_count=8)
+        self.loop.load_state(state)
+
+    def run_body(self, position):
+        self.module.clamped.detach().clamp_(min=0)
+        if position == 8 and not self.is_done:
+            self.target.data.mul_(2)
+            self.is_done = self.has_flag
+        self.module.clamped.grad, self.module.weight.grad = torch.ones(1), -torch.ones(1)
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+@pytest.mark.parametrize("has_flag", [False, True])
+@pytest.mark.parametrize("target", ["frozen", "scale", "weight"])
+def test_an_extension_moves_the_last_write_to_the_new_end(target, has_flag, restarts):
+    program = FinalWriteProgram(target, has_flag)
+    *_, state = map(program.loop.run_round, range(8))
+    program = FinalWriteProgram(target, has_flag, state) if restarts else program
+    *_, state = map(program.loop.run_round, range(4, 7))
+    if (target, has_flag, restarts) == ("weight", True, False):
+        with pytest.raises(InputError, match="does not write 'weight' again; run the program"):
+            program.loop.run_round(7)
+        program = FinalWriteProgram(target, has_flag, state)
+
+    program.loop.run_round(7)
+
+    expected = {"clamped": 0, "weight": 13, "frozen": 1, "scale": 1}
+    expected[target] *= 2
+    assert {name: item.item() for name, item in program.module.state_dict().items()} == expected

@@ -172,6 +172,7 @@ class LoopLearner:
     def apply_step(self, step: Step) -> LoopCall[None]:
         rounds = override_table(self._config, "training", step.overrides).rounds
         is_last = step.position + 1 == rounds
+        self._replica.undo_final_writes(step.position)
         # Only a loop that waits in the last `step` can make the writes after it.
         needs_step = is_last and self._replica.has_ever_written and not self._replica.has_run_body
         if needs_step or self._replica.needs_body(step):
@@ -225,10 +226,19 @@ class LoopLearner:
         if result.is_loader_empty:
             self._replica.is_exact = False
         elif self._is_in_step and result.loops_until_finished:
-            body = Body(position, result.next_step_index, 0)
-            yield from self._run_body(body, self._schedule.get_settings(position))
-            self._replica.keep_new_buffers()
-            self._has_final_writes = self._replica.is_exact
+            replica, settings = self._replica, self._schedule.get_settings(position)
+            body, earlier_values = Body(position, result.next_step_index, 0), replica.copy_tensors()
+            self._writes.copy_parameters()
+            outcome = yield from self._run_body(body, settings)
+            self._writes.record_round(position, outcome.edits, has_written=False)
+            self._writes.record_example(position, body.step_index, settings)
+            values = self._writes.find_omitted_values(position) if result.reads_round else {}
+            replica.keep_final_writes(earlier_values)
+            if values:
+                replica.start_body(settings, position, values)
+                replica.finish_body()
+                replica.keep_final_writes(earlier_values)
+            self._has_final_writes = replica.is_exact
 
     def _compare_edits(self, settings: Settings, job_edits: Settings, lost_edits: Settings) -> None:
         """Raise InputError if only the loop or only the job has changed an item in this round.
@@ -283,6 +293,8 @@ class LoopLearner:
             self._schedule,
             not self._positions,
         )
+        self._replica.undo_final_writes(position)
+        self._has_final_writes = False
         self._retain_edits(schedule.edits, position)
         has_history = schedule.edits or self._future_edits or has_writes
         is_restart = self._is_first_round and position > 0

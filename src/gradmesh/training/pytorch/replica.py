@@ -7,8 +7,8 @@ body changes either travels in a `Report`, or is a write that every worker makes
 `encode_content` for these keys, with values as `serialization` packs them:
 
     format_version, step_count, stepped_indexes, tolerances, has_written, has_ever_written,
-    may_edit_after_step, write_kinds, written_names, and for an export tensors, buffer_names and
-    written_values                                                               (`Replica`)
+    may_edit_after_step, write_kinds, written_names, overwritten_values, and for an export
+    tensors, buffer_names and written_values                                     (`Replica`)
     position, scheduler_types, initial_settings, settings, edits, last_edit      (`Schedule`)
     optimizer_types, states, extras, attributes, medians                         (`OptimizerState`)
     integer_buffers, averaged_buffers, statistic_buffers, late_step_counts       (`SharedBuffers`)
@@ -78,6 +78,7 @@ _DEFAULT_CONTENT: dict[str, Any] = {
     **{name: {} for name in ("settings", "attributes", "medians", "integer_buffers")},
     "written_names": [],
     "written_values": {},
+    "overwritten_values": {},
 }
 
 
@@ -166,6 +167,8 @@ class Replica:
         # The parameters written since the last step, and the values of those written before it.
         self._written_names: set[str] = set()
         self._written_values: dict[str, Tensor] = {}
+        # From before the writes that follow the job's last step.
+        self._overwritten_values: dict[str, Tensor] = {}
         self._record_state({})
 
     def start_body(
@@ -229,13 +232,21 @@ class Replica:
         samples = self._checks.read_samples()
         return samples.tobytes() != self._samples.tobytes() or bool(self._buffers.copy_new_values())
 
-    def keep_new_buffers(self) -> None:
-        """Apply the last body's writes to buffers, if no step will."""
-        buffers = self.flat_module.get_buffers()
-        for name, values in self._new_buffers.items():
-            buffers[name].data.copy_(values)
-        self._new_buffers = {}
-        self._buffers.record_values()
+    def copy_tensors(self) -> dict[str, Tensor]:
+        return {name: item.detach().clone() for name, item in self._list_tensors().items()}
+
+    def keep_final_writes(self, earlier_values: Mapping[str, Tensor]) -> None:
+        """Apply the last body's writes to buffers, since no step may. See `undo_final_writes`."""
+        self._assign_tensors(self._new_buffers)
+        names = (self._written_names | self._new_buffers.keys()) & earlier_values.keys()
+        self._new_buffers, self._overwritten_values = {}, {n: earlier_values[n] for n in names}
+
+    def undo_final_writes(self, position: int) -> None:
+        """If the job goes back to `position`, they are due only after its next last step."""
+        if self._overwritten_values and position < self.schedule.position:
+            self._assign_tensors(self._overwritten_values)
+            self.has_written, self._written_names, self._overwritten_values = False, set(), {}
+            self._record_state(self._used)
 
     def create_gradient(
         self,
@@ -350,7 +361,7 @@ class Replica:
         return has_report
 
     def _run_step(self, step: Step, new_buffers: Mapping[str, Tensor]) -> bool:
-        self._has_jumped = False
+        self._has_jumped, self._overwritten_values = False, {}
         report, projections = self._decode_report(step)
         if projections and self.is_exact:
             self._checks.update_tolerances(
@@ -426,6 +437,15 @@ class Replica:
             projections = self._checks.project_samples(self._samples)
             self._checks.compare_samples(samples, projections, self.schedule.position, tolerances)
 
+    def _list_tensors(self) -> dict[str, Tensor]:
+        return dict(self.flat_module.module.named_parameters()) | self.flat_module.get_buffers()
+
+    def _assign_tensors(self, values: Mapping[str, Tensor]) -> None:
+        tensors = self._list_tensors()
+        for name, item in values.items():
+            tensors[name].data.copy_(item)
+        self._buffers.record_values()
+
     def _copy_written_values(self) -> None:
         names, self._written_names = self._written_names, set()
         parameters = self.flat_module.module.named_parameters() if names else ()
@@ -445,6 +465,7 @@ class Replica:
             "write_kinds": list(self.write_kinds.items()),
             "written_names": sorted(self._written_names),
             "written_values": self._written_values,
+            "overwritten_values": self._overwritten_values,
         }
         for part in (self.schedule, self._optimizer_state, self._buffers):
             content |= part.export_content()
@@ -460,6 +481,7 @@ class Replica:
         self.write_kinds = dict(content["write_kinds"])
         self._written_names = set(content["written_names"])
         self._written_values = content["written_values"]
+        self._overwritten_values = content["overwritten_values"]
 
     def _record_state(self, used: UsedRows) -> None:
         """Make the current values those against which the next body's writes are detected."""
