@@ -77,6 +77,9 @@ def test_a_revocation_survives_the_loss_of_all_logs_or_else_commands_fail(worksp
     assert workspace.run_json("status", "operator", exit_code=1)["outdated_workers"]
     assert "members deliver" in workspace.run("check", "operator", exit_code=1)
     assert "members deliver" in gradmesh.audit_job("operator", 0).violations[0]
+    arguments = ("export", "operator", "--output", "model.safetensors")
+    assert "members deliver" in workspace.run(*arguments, exit_code=1)
+    assert not Path("model.safetensors").exists()
     gradmesh.deliver_amendments("operator")
     wait_until(lambda: not gradmesh.check_kit("kits/worker-2").answers)
     stop_workers(workspace, workers)

@@ -77,7 +77,7 @@ def judge_answers(
     )
     findings = _collect_findings(cluster, all_answers)
     report = convert_verdict(verdict, _find_dead_workers(cluster), findings)
-    if violations := _list_disagreements(cluster, all_answers):
+    if violations := list_disagreements(cluster, all_answers):
         violations = (*report.violations, *violations)
         report = replace(report, passed=False, verdict="failed", violations=violations)
     rejections = collect_rejected_files(cluster, view, [a.status for a in all_answers])
@@ -129,7 +129,7 @@ def _add_all_answers(cluster: Cluster, answers: Sequence[Answer], query: Query) 
     return list(latest.values())
 
 
-def _list_disagreements(cluster: Cluster, answers: Sequence[Answer]) -> tuple[str, ...]:
+def list_disagreements(cluster: Cluster, answers: Sequence[Answer]) -> tuple[str, ...]:
     """Return those that attackers alone cannot have reported."""
     attacker_count, violations = count_attackers(len(cluster.membership.members)), []
     if len(outdated := list_outdated_workers(cluster, answers)) > attacker_count:

@@ -9,6 +9,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from gradmesh.client.amendments import update_membership
+from gradmesh.client.audit import list_disagreements
 from gradmesh.client.cluster import Cluster, open_cluster
 from gradmesh.client.download import download_checkpoint
 from gradmesh.client.model_quality import check_constant_model, check_live_quality
@@ -182,6 +183,9 @@ def _export_deployment(
         raise InputError("--worker needs a run; remove it, because a kit gives the certified model")
     cluster, manifest = update_membership(cluster), cluster.kit.manifest
     allow_factory_import(manifest.job.model.factory, Path.cwd())
+    # No checkpoint shows these violations.
+    if violations := list_disagreements(cluster, cluster.query_members().answers):
+        raise GradmeshError(f"{output_path} was not written: {'; '.join(violations)}")
     checkpoint, view = download_checkpoint(cluster)
     if view.round is None or view.term.wait_reason == "quorum":
         _logger.warning(
