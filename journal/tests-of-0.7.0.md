@@ -60,10 +60,10 @@ It was made by reading, and not by their authors. Those changes have had no inde
 | The deviation at every memory | It allowed 2.2% and 22% | 2% and 20%, which pass |
 | A lower rate after an absence | It had turned repairs off | With the default, the job takes three times its rounds, and is 2.8% off. An expected failure |
 | A parent that omits a worker, without the defence | That job now waits for the worker, as a small job does. It used to name it, because its pushes stayed unacknowledged | The test expects a stall as the harm, [as it first did](removed-tests.md). A second review agreed |
-| One extension for later absences | Its absences were halved, because the former ones now cost 115 rounds instead of 60 | None yet |
+| One extension for later absences | Its absences were halved, because the former ones now cost 115 rounds instead of 60 | It has its former absences and its bound again if no restore is possible. Otherwise exactly one restore, of the last absence, may be added |
 | A hostile leader of a large model | It may omit workers for longer, and no test has large vectors | [Fixed](leader-omitted-a-site-for-longer.md) |
-| The fuzzer's control job | It copies an added worker's first step, and so excuses any late start | None yet |
-| The fuzzer's extended jobs | Their first result's shares are not checked | None yet |
+| The fuzzer's control job | It copies an added worker's first step, and so excuses any late start | The rule `late_start`, with a planted bug |
+| The fuzzer's extended jobs | Their first result's shares are not checked | The audit, the replay and the shares are checked before the extension too, with a planted bug |
 
 ## Not run
 

@@ -277,13 +277,16 @@ def test_earlier_churn_does_not_prevent_the_restore_of_a_late_absence():
     assert count_restores(log) == 1 and len(log.list_steps()) == 1000
 
 
-def test_one_extension_serves_later_absences_too():
+@pytest.mark.parametrize("restore_count", [0, 1])
+def test_one_extension_serves_later_absences_too(restore_count):
+    """A job that can restore also undoes the last absence, which a long memory would retain."""
     log = JobLog(30)
     for index in range(1, 6):
-        log.append_rounds(10)
-        log.append_rounds(30, [index])
+        log.append_rounds(40)
+        log.append_rounds(60, [index], has_expired_rows=not restore_count)
     assert not log.finish_job().missing_workers
-    assert 20 < log.ledger.extension_rounds <= 30 and not count_restores(log)
+    assert 40 < log.ledger.extension_rounds - 60 * restore_count <= 60
+    assert count_restores(log) == restore_count
     assert log.compute_shares() == pytest.approx([1] * 30, abs=1e-3)
 
 

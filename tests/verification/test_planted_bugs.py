@@ -5,7 +5,7 @@ import pytest
 from msgspec.structs import replace
 
 from gradmesh.optimizers import Optimizer
-from gradmesh.protocol import LearnerState, Node, RoundPlan, TensorProfile
+from gradmesh.protocol import Amendment, Gradient, LearnerState, Node, RoundPlan, TensorProfile
 from gradmesh.protocol.consensus import quorums, roster
 from gradmesh.protocol.consensus.committer import Committer
 from gradmesh.protocol.consensus.terms import Election
@@ -16,12 +16,13 @@ from gradmesh.protocol.reduce.blocks import encode_vector
 from gradmesh.protocol.wire.vectors import encode_gaps
 from gradmesh.simulation.faults import DiskLoss, DiskRollback, Kill, Partition, PowerLoss
 from gradmesh.simulation.simulated_disk import SimulatedDisk
-from gradmesh.simulation.weight_test import create_topology, create_weight_test
+from gradmesh.simulation.weight_test import QuadraticLearner, create_topology, create_weight_test
 from gradmesh.verification.fuzz.cases import FuzzCase
 from gradmesh.verification.fuzz.checks import check_trial
 from gradmesh.verification.fuzz.injection import TriggeredFault
 from gradmesh.verification.fuzz.trial import Trial
 from gradmesh.verification.history.fingerprints import MODULUS, fingerprint_vector
+from gradmesh.worker import publication
 from gradmesh.worker.recovery import Recovery
 from tests.protocol.cluster import create_settings, run_to_position
 
@@ -293,3 +294,30 @@ def test_leader_that_is_never_replaced(monkeypatch):
     wrap_function(monkeypatch, Election, "request_view_change", request_in_first_term)
     kill = TriggeredFault(Kill(), "round", "leader", 0.5)
     assert "availability" in run_trial(kill, topology=FLAT)[0]
+
+
+@pytest.mark.parametrize("is_late", [False, True])
+def test_added_worker_that_starts_late(monkeypatch, is_late):
+    def compute_late_gradient(original, learner, task):
+        gradient = original(learner, task)
+        if is_late and learner.center[5] and task.position < 170:
+            return Gradient(None, 0.0, task.step_index, gradient.weight, gradient.rate)
+        return gradient
+
+    wrap_function(monkeypatch, QuadraticLearner, "compute_gradient", compute_late_gradient)
+    settings = create_settings(180, liveness_timeout_seconds=0.3)
+    amendments = [(0.1, Amendment(1, "add", replace(FLAT[1][0], index=5)))]
+    scenario = create_weight_test(settings, FLAT, added_worker_count=1, amendments=amendments)
+    report = check_trial(Trial(FuzzCase(scenario)))
+    assert {rule for rule, _ in report.violations} == ({"late_start"} if is_late else set())
+
+
+def test_first_result_of_an_extended_job_that_overstates_a_weight(monkeypatch):
+    def summarize_first_result(original, ledger, membership):
+        summary = original(ledger, membership)
+        weights = dict.fromkeys(summary.applied_weights, 1.5)
+        return summary if membership.version else summary._replace(applied_weights=weights)
+
+    wrap_function(monkeypatch, publication, "summarize_weights", summarize_first_result)
+    scenario = create_weight_test(create_settings(30), FLAT)
+    assert "shares" in dict(check_trial(Trial(FuzzCase(scenario, extended_rounds=40))).violations)

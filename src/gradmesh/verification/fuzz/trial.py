@@ -3,6 +3,7 @@
 import dataclasses
 import random
 from collections import Counter
+from collections.abc import Callable
 from functools import partial
 from typing import NamedTuple
 
@@ -81,11 +82,15 @@ class Trial:
         self._changed_at = self._assisted_at = 0.0
         self._awaited_workers: set[int] = set()
 
-    def run_until_finished(self) -> None:
-        """Raise `SimulationError` or `EventLimitError` if the healed job does not finish."""
+    def run_until_finished(self, check_first_result: Callable[[], None] = lambda: None) -> None:
+        """Raise `SimulationError` or `EventLimitError` if the healed job does not finish.
+
+        `check_first_result` runs before a finished job is extended.
+        """
         with shrink_limits(is_enabled=self.case.has_small_limits):
             self._run_steps()
             if self.case.extended_rounds:
+                check_first_result()
                 self._extend_job()
                 self._run_steps()
 

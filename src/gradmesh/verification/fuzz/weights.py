@@ -1,5 +1,6 @@
 """What the final model of a case must satisfy: its weights, its repairs and the named workers."""
 
+import math
 from bisect import bisect_right
 from itertools import pairwise
 from typing import NamedTuple
@@ -53,6 +54,7 @@ class _Result(NamedTuple):
 
 
 def check_result(trial: Trial, report: HistoryReport) -> None:
+    _check_added_workers(trial, report)
     if result := find_result(trial):
         if not trial.case.scenario.settings.is_continuous:
             _check_shares(result, report)
@@ -228,6 +230,27 @@ def _check_repairs(trial: Trial, result: _Result, report: HistoryReport) -> bool
         report.add_finding("repair_length", message)
     is_exempt = sizes[-1] < MEMBERS_PER_ATTACKER and not _has_churn(result)
     return added_rounds >= (2 * rounds if is_exempt else rounds)
+
+
+def _check_added_workers(trial: Trial, report: HistoryReport) -> None:
+    """The control job copies each one's first step, so no other check would notice a late one."""
+    scenario = trial.case.scenario
+    timeout = scenario.settings.network.liveness_timeout_seconds
+    max_seconds = _RECONNECTION_TIMEOUTS * timeout + scenario.timing.restart_seconds
+    for amendment in trial.simulator.membership.amendments:
+        if amendment.action != "add":
+            continue
+        index, available_at = amendment.member.index, math.inf
+        for time, _, header, unavailable in trial.entries:
+            if not header.round_sum or header.term // TERMS_PER_VERSION < amendment.version:
+                continue
+            if index in decode_indexes(header.round_sum.contributors):
+                break
+            available_at = math.inf if index in unavailable else min(available_at, time)
+            if time > available_at + max_seconds:
+                message = f"the added worker {index} could contribute from {available_at:.2f} s on"
+                report.add_finding("late_start", f"{message}, but has not at {time:.2f} s")
+                break
 
 
 def _check_named_workers(
