@@ -132,6 +132,7 @@ class Node(Components):
                 is_blocked=is_blocked,
                 is_behind=self.rounds.is_behind,
                 missing_checkpoints=self.rounds.follower.missing_indexes,
+                incomplete_base=self.rounds.follower.incomplete_base,
             )
         if commit := self.committer.poll(now):
             self._actions.append(commit)

@@ -18,7 +18,7 @@ from gradmesh.protocol.roles import TermRoles
 from gradmesh.protocol.waiting import WaitReport
 from gradmesh.protocol.wire.actions import Send
 from gradmesh.protocol.wire.masks import encode_mask
-from gradmesh.protocol.wire.messages import PeerState
+from gradmesh.protocol.wire.messages import CheckpointOffer, PeerState
 
 
 @dataclass(slots=True)
@@ -49,8 +49,12 @@ class Outbox:
         is_blocked: bool,
         is_behind: bool,
         missing_checkpoints: tuple[int, ...],
+        incomplete_base: CheckpointOffer | None,
     ) -> Iterator[Send]:
-        """A worker whose log `is_blocked` can relay nothing, so it announces no path."""
+        """A worker whose log `is_blocked` can relay nothing, so it announces no path.
+
+        It passes on the offer of `incomplete_base`, whose first stripes it has.
+        """
         links, log, router = self.links, self.log, roles.router
         path = None if is_blocked else router.path
         is_behind |= bool(router.parent and router.parent.state.is_behind)
@@ -61,7 +65,14 @@ class Outbox:
             is_behind=is_behind,
             missing_checkpoints=missing_checkpoints,
         )
-        offered = state, subtree, log.public_head, self.newest.signed
+        offered = (
+            state,
+            subtree,
+            log.public_head,
+            self.newest.signed,
+            router.pulled_link,
+            incomplete_base,
+        )
         if self.gossip.poll(state, now) or offered != self._offered:
             self._offered = offered
             links.mark_due(links.live_links)
@@ -71,6 +82,8 @@ class Outbox:
         for link in list(links.due_links):
             if link in links.live_links or (link.is_dialed and links.is_responsive(link.peer, now)):
                 self._offer_messages(link, roles, state, subtree, now)
+                if incomplete_base and link.state.is_pulling:
+                    _offer_base(link, incomplete_base)
         return links.flush_links(
             log.public_head, log.committed_index, self.timeouts.retry_seconds, now
         )
@@ -86,9 +99,9 @@ class Outbox:
                 lagging=lagging,
                 slow=silent,
                 rejoining=rejoining,
-                is_pulling=True,
+                is_pulling=link is roles.router.pulled_link,
             )
-        elif link is self.replicator.source:
+        elif link in (self.replicator.source, roles.router.pulled_link):
             state = replace(state, is_pulling=True)
         elif not link.state.is_pulling:
             state = self.gossip.select_state(link, now)
@@ -115,3 +128,9 @@ class Outbox:
             # A parent that has missed the state would take the push, but send no entry.
             link.discard_slot("state")
             link.offer_message("state", state, state)
+
+
+def _offer_base(link: Link, offer: CheckpointOffer) -> None:
+    if offer.checkpoint.entry.is_newer_than(link.head):
+        key = link.head, offer.checkpoint
+        link.offer_message("incomplete checkpoint", key, replace(offer, head=link.head))

@@ -107,7 +107,8 @@ class Receiver:
                 self._rounds.follower.receive_offer(link.peer, message, now)
                 self._rounds.fetch_key = None
             case messages.StripeRequest():
-                parts.files.receive_request(link, message, now)
+                if not parts.downloader.forward_stripe(link, message):
+                    parts.files.receive_request(link, message, now)
             case messages.Stripe():
                 parts.downloader.receive_stripe(link, message, now)
                 self._rounds.fetch_key = None

@@ -6,6 +6,7 @@ from collections.abc import Iterable
 from gradmesh.errors import InputError
 from gradmesh.protocol.components import Components
 from gradmesh.protocol.consensus.roster import format_term
+from gradmesh.protocol.overlay.catch_up_tree import CatchUpTree
 from gradmesh.protocol.overlay.links import Link
 from gradmesh.protocol.overlay.sources import SourceSelector
 from gradmesh.protocol.progress.follower import Follower, StartVerifier
@@ -45,6 +46,7 @@ class RoundKeeper:
             self._handle_head,
         )
         self._source_selector = SourceSelector(parts.index, parts.membership, parts.links)
+        self._catch_up_tree = CatchUpTree(parts.index, parts.election, parts.links)
         self.progressed_at, self.needs_routes = now, True
         self.fetch_key: object = None
         self._handover: TermCertificate | None = None
@@ -157,6 +159,7 @@ class RoundKeeper:
     def poll_learner(self, now: float) -> None:
         parts = self._parts
         router, training, replica = self.roles.router, parts.training, parts.replica
+        self._update_catch_up_tree(now)
         if self.fetch_key != (key := (parts.log.head, len(parts.files.digests))):
             self.fetch_key = key
             is_idle = not (self.is_behind or replica.is_writing or replica.has_unwritten_checkpoint)
@@ -217,6 +220,14 @@ class RoundKeeper:
         parts.voter.release_votes(roles.inbox, now)
         roles.poll(self.subtree, self.progressed_at, now)
 
+    def _update_catch_up_tree(self, now: float) -> None:
+        router, head, newest = self.roles.router, self._parts.log.head, self._parts.newest.signed
+        parent_head = router.parent.head if router.parent else head
+        # Only the workers of a large model pass on the newest header.
+        backlog = max(head, parent_head, newest.id).index - head.index if newest else 0
+        progressed_at = self.follower.get_base_progress_time(now) if parent_head > head else now
+        router.catch_up_link = self._catch_up_tree.select_link(router, backlog, progressed_at, now)
+
     def _list_scarce_checkpoints(self) -> list[CheckpointId]:
         indexes = () if self.is_behind else self.follower.missing_indexes
         certified = self._parts.state.plan.list_certified_checkpoints() if indexes else ()
@@ -238,7 +249,7 @@ class RoundKeeper:
         if not self.follower.is_fetching_base:
             return selector.list_sources(parent, is_urgent=is_urgent)
         seconds = parts.settings.network.start_timeout_seconds
-        return selector.list_base_sources(parent, parts.log.head, now, seconds)
+        return selector.list_base_sources(self.roles.router, parts.log.head, now, seconds)
 
     def _create_context(self) -> RoundContext:
         parts = self._parts
@@ -326,9 +337,5 @@ class RoundKeeper:
                 root_mask = present_mask & ~slow_mask & ~roles.narrow_mask
                 next_term = parts.election.find_next_term(root_mask)
                 roles.router.prepare_term(next_term, present_mask, slow_mask)
-            required_mask, voted_rounds = parts.state.plan.required_mask, []
-            if parts.election.request_mask and roles.inbox.context.has_large_vectors:
-                voted_rounds = parts.state.ledger.workers["voted_round"].tolist()
-            roles.watchdog.check_entry(
-                header, present_mask, required_mask, voted_rounds, has_pushed=has_pushed
-            )
+            required_mask = parts.state.plan.required_mask
+            roles.watchdog.check_entry(header, present_mask, required_mask, has_pushed=has_pushed)

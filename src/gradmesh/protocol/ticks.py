@@ -112,6 +112,7 @@ class Ticker:
             is_able=parts.training.can_answer_within(network.liveness_timeout_seconds),
             is_urgent=parts.catch_up.has_failed,
         )
-        roles.watchdog.check_parent(parts.log.head, inbox.context.present_mask, now)
+        progressed_at = self._rounds.follower.get_base_progress_time(now)
+        roles.watchdog.check_parent(parts.log.head, progressed_at, inbox.context.present_mask, now)
         if parts.waits.is_waiting:
             parts.notices.check_remaining_members(roster, parts.discovery.reachable_mask)

@@ -2,6 +2,9 @@
 
 One that the worker needs now gets the whole link. Those that it only retains arrive in the
 background: in small stripes, with pauses, so that they do not delay the rounds.
+
+The stripes of an urgent one go on at once to the neighbors that pull entries from this worker.
+Each of them verifies the whole file.
 """
 
 import math
@@ -30,7 +33,10 @@ _PAUSE_FACTOR = 10
 
 @dataclass(slots=True)
 class _Download:
-    """`source` is None between two attempts. The stripes so far are kept for the next."""
+    """`source` is None between two attempts. The stripes so far are kept for the next.
+
+    `waiting_links` has the neighbors that have requested each missing stripe.
+    """
 
     checkpoint: CheckpointId
     is_urgent: bool
@@ -38,6 +44,7 @@ class _Download:
     progressed_at: float = 0.0
     stripes: dict[int, Buffer] = field(default_factory=dict)
     requested_offsets: set[int] = field(default_factory=set)
+    waiting_links: dict[int, dict[Link, None]] = field(default_factory=dict)
 
     @property
     def stripe_bytes(self) -> int:
@@ -49,7 +56,10 @@ class _Download:
 
 
 class CheckpointDownloader:
-    """Downloads one checkpoint at a time, from one neighbor at a time."""
+    """Downloads one checkpoint at a time, from one neighbor at a time.
+
+    `received_at` is when the latest stripe arrived.
+    """
 
     def __init__(
         self, store: Store, links: LinkTable, files: CheckpointFiles, emit: ActionSink
@@ -62,13 +72,32 @@ class CheckpointDownloader:
         self._retry_times: dict[tuple[Link, bytes], float] = {}
         self._attempt_count = 0
         self._batch_count = 1
-        self._requested_at = self._resume_at = -math.inf
-        self._is_writing = self._was_urgent = False
+        self._requested_at = self._resume_at = self.received_at = -math.inf
+        self.is_writing = self._was_urgent = False
 
     @property
     def checkpoint(self) -> CheckpointId | None:
         """The one that it is downloading."""
         return self._download.checkpoint if self._download else None
+
+    @property
+    def forwarded_checkpoint(self) -> CheckpointId | None:
+        """The one of which `forward_stripe` has stripes."""
+        download = self._download
+        return download.checkpoint if download and download.is_urgent and download.stripes else None
+
+    def forward_stripe(self, link: Link, request: StripeRequest) -> bool:
+        """Answer `request` now or when its stripe arrives. Return False if that is not possible."""
+        download, checkpoint = self._download, self.forwarded_checkpoint
+        if not (download and checkpoint and link.state.is_pulling):
+            return False
+        offsets = range(0, checkpoint.size, download.stripe_bytes)
+        if request.size or request.digest != checkpoint.digest or request.offset not in offsets:
+            return False
+        download.waiting_links.setdefault(request.offset, {})[link] = None
+        if request.offset in download.stripes:
+            self._answer_requests(download, request.offset)
+        return True
 
     def fetch_checkpoints(
         self,
@@ -90,7 +119,7 @@ class CheckpointDownloader:
         missing = [item for item in urgent if item.digest not in files.digests]
         if not (is_urgent := bool(missing)):
             missing = [item for item in retained if item.digest not in files.digests]
-        if self._is_writing:
+        if self.is_writing:
             return
         download = self._download
         if download and (download.checkpoint not in missing or download.is_urgent != is_urgent):
@@ -124,14 +153,21 @@ class CheckpointDownloader:
             return
         download.stripes[stripe.offset], download.progressed_at = stripe.data, now
         download.requested_offsets.remove(stripe.offset)
+        self.received_at = now
+        self._answer_requests(download, stripe.offset)
         if not (download.is_urgent or download.requested_offsets):
             self._finish_batch(now)
         if len(download.stripes) * download.stripe_bytes >= download.checkpoint.size:
-            self._is_writing = True
+            self.is_writing = True
             write = partial(self._write_checkpoint, download)
             self._emit(Compute("files", write, partial(self._finish_write, download, link)))
         elif download.is_urgent:
             self._request_stripes(download, now)
+
+    def _answer_requests(self, download: _Download, offset: int) -> None:
+        stripe = Stripe(download.checkpoint.digest, offset, download.stripes[offset])
+        for link in download.waiting_links.pop(offset, ()):
+            self._links.send_message(link, "stripe", self._links.create_key(), stripe)
 
     def _start_download(
         self, missing: list[CheckpointId], sources: list[Link], now: float, *, is_urgent: bool
@@ -184,7 +220,7 @@ class CheckpointDownloader:
         return is_valid
 
     def _finish_write(self, download: _Download, link: Link, is_valid: bool, now: float) -> None:
-        self._download, self._is_writing, digest = None, False, download.checkpoint.digest
+        self._download, self.is_writing, digest = None, False, download.checkpoint.digest
         if is_valid:
             self._files.digests.add(digest)
         else:

@@ -85,14 +85,15 @@ class Replicator:
         """
         links, head, previous, parent = self._links, self._log.head, self.source, router.parent
         candidates = [link for link in links.live_links if link.head.is_newer_than(head)]
-        if parent in candidates:
+        if parent in candidates or router.pulled_link in candidates:
             candidates = []
         elif parent and not is_waiting:
             candidates = [link for link in candidates if link.state.subtree]
         remote = [k for k in candidates if router.is_costly(k) and not k.state.subtree]
         if not remote or self._remote_wait[0] != head:
             self._remote_wait = head, math.inf
-        if remote and previous not in remote:
+        # The workers of a site install a checkpoint together, and its entries follow.
+        if remote and (previous not in remote or head == self._log.base):
             self._remote_wait = head, min(self._remote_wait[1], now)
             if now < self._remote_wait[1] + _LOCAL_WAIT_TIMEOUTS * links.timeout_seconds:
                 candidates = [link for link in candidates if link not in remote]

@@ -31,6 +31,7 @@ class Router:
         silent_mask: Those below it whose parents have had no push for a liveness timeout.
         rejoining_mask: Those below it that ask for time to catch up.
         stripe_links: Those that it dials in its site to exchange the stripes of large totals.
+        catch_up_link: That to its source in the `CatchUpTree`, while it has one.
         suspects: The workers that it takes as its parent only if there is no other.
         is_leading: Whether it is the root. It is False once the leader has resigned.
     """
@@ -56,6 +57,7 @@ class Router:
         if has_large_vectors and term and index in roster.members:
             peers = TreePlan(roster, term, present_mask).list_stripe_peers(index)
             self.stripe_links = list(map(links.get_link, peers))
+        self.catch_up_link: Link | None = None
         self._search_order: Iterator[int] | None = None
         self._searched_peers: list[int] = []
         self._restored_peers: set[int] = set()
@@ -79,6 +81,11 @@ class Router:
         self.children: dict[int, Link] = {}
         self.subtree_mask = 1 << index
         self.lagging_mask = self.silent_mask = self.rejoining_mask = 0
+
+    @property
+    def pulled_link(self) -> Link | None:
+        """The link on which it asks for entries."""
+        return self.catch_up_link or self.parent
 
     def update_routes(self, now: float) -> None:
         self._updated_at = now
@@ -180,7 +187,8 @@ class Router:
         if not self._is_settled:
             peers += self._list_dialed_ancestors() + self._upcoming_peers
         peers += [peer for peer, link in self.children.items() if link.is_dialed]
-        return [*filter(None, [self.parent]), *map(self._links.get_link, peers), *self.stripe_links]
+        pulled_links = filter(None, [self.parent, self.catch_up_link])
+        return [*pulled_links, *map(self._links.get_link, peers), *self.stripe_links]
 
     def shares_stripes(self, link: Link) -> bool:
         own, peer = map(self._roster.members.get, (self._index, link.peer))

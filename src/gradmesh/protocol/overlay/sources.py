@@ -5,6 +5,7 @@ from collections.abc import Iterable
 
 from gradmesh.protocol.consensus.members import Membership
 from gradmesh.protocol.overlay.links import UNKNOWN_STATE, Link, LinkTable
+from gradmesh.protocol.overlay.routes import Router
 from gradmesh.protocol.wire.entries import CheckpointId, EntryId
 from gradmesh.protocol.wire.messages import PeerState
 
@@ -32,16 +33,19 @@ class SourceSelector:
         return self._sort_links(parent, is_local=has_local_parent and not is_urgent)
 
     def list_base_sources(
-        self, parent: Link | None, head: EntryId, now: float, start_timeout_seconds: float
+        self, router: Router, head: EntryId, now: float, start_timeout_seconds: float
     ) -> list[Link]:
         """The neighbors get a link timeout to notice that they are behind too."""
+        parent, link = router.parent, router.catch_up_link
         is_first, self._started_at = self._started_at == math.inf, min(self._started_at, now)
         if is_first or self._has_local_download(parent, head):
             self._awaited_at = now
+        if link and now < self._started_at + self._links.timeout_seconds:
+            return [link] if link in self._links.live_links else []
         limit = self._started_at + _MAX_WAIT_TIMEOUTS * start_timeout_seconds
         is_waiting = now < min(self._awaited_at + self._links.timeout_seconds, limit)
         has_neighbors = any(self._shares_site(i) for i in self._members if i != self._index)
-        return self._sort_links(parent, is_local=is_waiting and has_neighbors)
+        return self._sort_links(router.pulled_link, is_local=is_waiting and has_neighbors)
 
     def list_scarce_checkpoints(self, missing: Iterable[CheckpointId]) -> list[CheckpointId]:
         """Return those that half of the members lack, so that few more losses would be final."""

@@ -49,7 +49,7 @@ class Watchdog:
         timeouts.start_term()
 
     def check_entry(
-        self, header: Header, present_mask: int, required_mask: int, *_: object, has_pushed: bool
+        self, header: Header, present_mask: int, required_mask: int, *, has_pushed: bool
     ) -> None:
         """Notice a parent that drops this worker's pushes, and a leader that omits or stays.
 
@@ -102,13 +102,19 @@ class Watchdog:
                 self._record_timeout()
             self._election.request_view_change(present_mask)
 
-    def check_parent(self, head: EntryId, present_mask: int, now: float) -> None:
-        """Notice a parent that has a newer entry than `head`, but sends it very slowly or not."""
+    def check_parent(
+        self, head: EntryId, base_progressed_at: float, present_mask: int, now: float
+    ) -> None:
+        """Notice a parent that has a newer entry than `head`, but sends it very slowly or not.
+
+        It owes none while the worker downloads a base, or pulls along the catch-up tree.
+        """
         parent = self._router.parent
         if not (parent and parent.head.is_newer_than(head)):
             return
-        if self._behind_key != (parent, head):
+        if self._behind_key != (parent, head) or self._router.pulled_link is not parent:
             self._behind_key, self._behind_at = (parent, head), now
+        self._behind_at = max(self._behind_at, base_progressed_at)
         network = self._network
         is_silent = now >= max(self._behind_at, parent.receiving_at) + network.link_timeout_seconds
         if is_silent and self._election.roster.is_defended:

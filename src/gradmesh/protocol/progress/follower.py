@@ -1,5 +1,6 @@
 """Accepts entries and checkpoints from neighbors, and keeps the stored checkpoints complete."""
 
+import math
 from collections.abc import Callable, Iterable
 from functools import partial
 from operator import itemgetter
@@ -60,6 +61,7 @@ class Follower:
         self._offers: dict[tuple[int, CheckpointId], CheckpointOffer] = {}
         self._conflict_term: int | None = None
         self._is_installing = False
+        self._progressed_at = -math.inf
         self.missing_indexes: tuple[int, ...] = ()
 
     @property
@@ -73,9 +75,25 @@ class Follower:
         return max(proofs, key=lambda proof: proof.id).header if proofs else None
 
     @property
+    def incomplete_base(self) -> CheckpointOffer | None:
+        """The certified offer whose stripes it is downloading."""
+        checkpoint = self._downloader.forwarded_checkpoint
+        return next(
+            (o for o in self._offers.values() if o.proof and o.checkpoint == checkpoint), None
+        )
+
+    @property
     def needs_disk(self) -> bool:
         """Whether the log gets no further entry before a write has ended."""
         return self.is_fetching_base or self._job_log.committer.pending_bytes > _MAX_UNWRITTEN_BYTES
+
+    def get_base_progress_time(self, now: float) -> float:
+        """Return when a stripe of the base last arrived, or `now` while it is being stored."""
+        if self._offers and (self._is_installing or self._downloader.is_writing):
+            self._progressed_at = now
+        elif self._offers:
+            self._progressed_at = max(self._progressed_at, self._downloader.received_at)
+        return self._progressed_at
 
     def receive_entries(self, message: Entries, now: float) -> None:
         log, chain = self._log, [*(entry.signed for entry in message.entries), *message.descendants]
