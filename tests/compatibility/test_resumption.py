@@ -6,6 +6,7 @@ import shutil
 import subprocess
 import sys
 from base64 import b64encode
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
@@ -26,7 +27,7 @@ from tests.compatibility.archives import (
     read_files,
     replace_gossip_state,
 )
-from tests.workspace import TIMEOUT_SECONDS, TRAIN
+from tests.workspace import TIMEOUT_SECONDS, TRAIN, wait_until
 
 
 def select_run(progresses, *excluded_indexes):
@@ -161,18 +162,48 @@ def test_a_finished_worker_keeps_its_model_and_gives_it_to_the_others(
         np.testing.assert_equal(actual, expected)
 
 
-def test_a_finished_run_whose_workers_have_different_cursors_is_extended(workspace):
+def extract_job_with_different_cursors():
+    """Return the rounds of an extension."""
     extract_job("fraud_run")
     for index in range(3):
         path = Path(f"finished/workers/{index}")
         model = gradmesh.export_model(path, "former.safetensors").model
         replace_gossip_state(path, model, step_index=1000 + index)
-    rounds = gradmesh.get_settings("finished")["training.rounds"] + 40
+    return gradmesh.get_settings("finished")["training.rounds"] + 40
+
+
+def test_a_finished_run_whose_workers_have_different_cursors_is_extended(workspace):
+    rounds = extract_job_with_different_cursors()
 
     gradmesh.change_settings("finished", {"training.rounds": rounds})
     workspace.run(*TRAIN[:-1], "finished")
 
     assert gradmesh.export_model("finished", "extended.safetensors").position == rounds
+
+
+def test_finished_workers_with_different_cursors_get_an_extension_after_their_starts(workspace):
+    def start_worker(index):
+        state, shard = Path(f"finished/workers/{index}"), sorted(Path("shards").iterdir())[index]
+        start_count = len(list(read_event_messages(state, "start")))
+        arguments = f"kits/worker-{index}", "--data", shard, "--state-directory", state
+        process = workspace.start("worker", *arguments)
+        wait_until(lambda: len(list(read_event_messages(state, "start"))) > start_count)
+        return process
+
+    rounds = extract_job_with_different_cursors()
+    kits_directory = shutil.copytree("finished/kits", Path("kits"))
+    # A finished worker stays for 1.5 of these timeouts.
+    replace_addresses(kits_directory, workspace.reserve_addresses(3), liveness_timeout_seconds=8)
+    with ThreadPoolExecutor() as executor:
+        processes = list(executor.map(start_worker, range(3)))
+
+    gradmesh.change_settings(kits_directory, {"training.rounds": rounds})
+
+    wait_until(lambda: all(w.state == "finished" for w in workspace.get_workers("kits")))
+    assert gradmesh.export_model(kits_directory, "extended.safetensors").position == rounds
+    for process in processes:
+        process.terminate()
+        workspace.finish(process)
 
 
 def test_a_module_with_buffers_resumes(workspace):
@@ -223,11 +254,12 @@ def test_a_loop_with_adam_ends_as_plain_pytorch_does(workspace):
     assert_resumed(progresses)
 
 
-def replace_addresses(kits_directory, addresses):
+def replace_addresses(kits_directory, addresses, **network):
     """The recorded ports may be in use, so sign the stored manifest again with others."""
     fields = json.loads((kits_directory / "manifest.json").read_text())["content"]
     for member, address in zip(fields["members"], addresses, strict=True):
         member["address"] = address
+    fields["job"]["network"] |= network
     names = ("authority.pem", "authority-key.pem")
     authority = Authority(*((kits_directory / name).read_bytes() for name in names))
     signature = b64encode(sign_bytes(authority, "manifest", json.dumps(fields).encode())).decode()

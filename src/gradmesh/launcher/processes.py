@@ -27,8 +27,7 @@ from gradmesh.storage.lock import DirectoryLockedError
 from gradmesh.transport.certificates import check_credentials
 from gradmesh.worker.driver import DriverFactory
 from gradmesh.worker.job_worker import limit_threads, run_worker
-from gradmesh.worker.lifecycle import ObserverFactory
-from gradmesh.worker.shard_monitor import ShardReplacedError
+from gradmesh.worker.lifecycle import ObserverFactory, RestartRequiredError
 
 _KILL_POLL_SECONDS = 0.002
 # NumPy and uvloop import these at their first use, which would be in every worker.
@@ -134,8 +133,8 @@ def run_local_worker(
             create_observer=create_observer,
             create_driver=create_driver,
         )
-    except ShardReplacedError:
-        message = "the launcher starts this worker again, with its new shard\n"
+    except RestartRequiredError as error:
+        message = f"{error}; the launcher starts it\n"
     except GradmeshError as error:
         # The lock of a killed process can outlast its entry in the process table briefly.
         is_transient = isinstance(error, DirectoryLockedError)

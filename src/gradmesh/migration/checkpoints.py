@@ -64,6 +64,10 @@ def compute_rank(version: Version) -> int:
     return _MIN_SIGNED_RANK + term * _NUMBER_LIMIT + version.header.number
 
 
+def is_final_gossip_entry(entry: EntryId) -> bool:
+    return entry[:2] == (0, FINAL_GOSSIP_RANK)
+
+
 def extract_version(checkpoint: Checkpoint) -> Version:
     """Raise ValueError unless it is a start checkpoint."""
     return _decode_attachment(checkpoint.job_state).migrated_version

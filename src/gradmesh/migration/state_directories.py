@@ -14,8 +14,8 @@ import msgspec
 from gradmesh.arrays import FloatVector
 from gradmesh.errors import InputError
 from gradmesh.migration.checkpoints import (
-    FINAL_GOSSIP_RANK,
     extract_version,
+    is_final_gossip_entry,
     write_start_checkpoint,
 )
 from gradmesh.migration.commit_files import CommitFiles
@@ -104,10 +104,7 @@ def _prepare_extension(disk: Disk, counter: CommitCounter, context: JobContext) 
         state = read_stored_state(
             store := ReadOnlyStore(disk), context.settings, context.membership
         )
-        if not (state and (base := state.hard_state.base)) or state.base[:2] != (
-            0,
-            FINAL_GOSSIP_RANK,
-        ):
+        if not (state and (base := state.hard_state.base) and is_final_gossip_entry(state.base)):
             return
         checkpoint = read_checkpoint(store, base)
         ledger = decode_job_state(checkpoint.job_state).ledger

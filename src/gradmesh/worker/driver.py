@@ -9,6 +9,7 @@ from typing import Any, get_args
 
 from gradmesh.arrays import Buffer
 from gradmesh.errors import DivergenceError, GradmeshError, InputError
+from gradmesh.migration.checkpoints import is_final_gossip_entry
 from gradmesh.packing import pack_payload, unpack_payload
 from gradmesh.protocol import (
     Compute,
@@ -45,7 +46,7 @@ _MAX_INLINE_SECONDS = 0.005
 class WorkerDriver(EndpointDriver):
     """`result` is the final model, once it has been saved.
 
-    `has_replaced_shard` is set if the worker stops only to open the shard that has been signed.
+    `restart_reason` is set if the worker stops only because an amendment needs a new start.
     """
 
     def __init__(self, components: WorkerComponents) -> None:
@@ -72,10 +73,11 @@ class WorkerDriver(EndpointDriver):
         self._is_poll_scheduled = False
         self._reported_progress: tuple[int | None, bool] = (None, False)
         self.result: TrainedModel | None = None
-        self.has_replaced_shard = False
+        self.restart_reason: str | None = None
+        self._has_gossip_result = self._node.is_over and is_final_gossip_entry(self._node.log.base)
 
     def request_stop(self) -> None:
-        self.has_replaced_shard = False
+        self.restart_reason = None
         self._node.request_stop()
         self._advance_core()
 
@@ -150,10 +152,11 @@ class WorkerDriver(EndpointDriver):
         self._is_poll_scheduled = False
         if self._outcome.done():
             return
-        node, now, learner = self._node, self._read_time(), self.components.learner
-        is_running = not (node.is_stopping or node.is_over)
-        if is_running and isinstance(learner, ShardLearner) and learner.is_shard_replaced():
-            self.has_replaced_shard = True
+        node, now = self._node, self._read_time()
+        if node.is_over:
+            self._has_gossip_result = is_final_gossip_entry(node.log.base)
+        elif not node.is_stopping and (reason := self._find_restart_reason()):
+            self.restart_reason = reason
             node.request_stop()
         # The learner's thread would compete with the sends for the GIL, and delay other workers.
         for action in sorted(node.poll(now), key=_is_learner_call):
@@ -177,6 +180,13 @@ class WorkerDriver(EndpointDriver):
             self._outcome.set_result(None)
         else:
             self._set_timer(node.deadline, now)
+
+    def _find_restart_reason(self) -> str | None:
+        """The ledgers of a finished gossip job differ, and `upgrade_directory` ranks them."""
+        learner = self.components.learner
+        if isinstance(learner, ShardLearner) and learner.is_shard_replaced():
+            return "its new signed shard"
+        return "the extension of an earlier release's result" if self._has_gossip_result else None
 
     def _send_packet(self, action: Send) -> None:
         peer, payload = action.peer, encode_packet(action.packet)

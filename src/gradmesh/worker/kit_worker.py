@@ -9,8 +9,8 @@ from gradmesh.provisioning.kit import load_kit
 from gradmesh.provisioning.topology import parse_address, parse_metrics_address
 from gradmesh.worker.host import WorkerHost
 from gradmesh.worker.job_worker import run_worker
+from gradmesh.worker.lifecycle import RestartRequiredError
 from gradmesh.worker.model_output import MODEL_FILE_NAME
-from gradmesh.worker.shard_monitor import ShardReplacedError
 from gradmesh.worker.stop_signals import preserve_stop_handlers
 
 
@@ -38,7 +38,7 @@ def run_kit_worker(
     )
     host.holds_port_until_exit = holds_port_until_exit
     while True:
-        with suppress(ShardReplacedError), preserve_stop_handlers():
+        with suppress(RestartRequiredError), preserve_stop_handlers():
             result = run_worker(
                 kit,
                 data_path,

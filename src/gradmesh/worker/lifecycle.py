@@ -9,7 +9,7 @@ from typing import TypeVar
 
 import uvloop
 
-from gradmesh.errors import InputError, is_io_error
+from gradmesh.errors import GradmeshError, InputError, is_io_error
 from gradmesh.paths import (
     path_exists,
 )
@@ -24,6 +24,10 @@ from gradmesh.worker.stop_signals import list_stop_signals
 
 ObserverFactory = Callable[[int], Observer]
 Driver = TypeVar("Driver", bound=EndpointDriver)
+
+
+class RestartRequiredError(GradmeshError):
+    """The worker has stopped, because only a start can apply an amendment to its shard or log."""
 
 
 def create_null_observer(index: int) -> Observer:

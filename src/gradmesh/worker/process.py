@@ -30,6 +30,7 @@ from gradmesh.worker.host import WorkerHost
 from gradmesh.worker.kit_amendments import explain_amendment_conflict
 from gradmesh.worker.lifecycle import (
     ObserverFactory,
+    RestartRequiredError,
     create_null_observer,
     get_worker_index,
     open_state_directory,
@@ -37,7 +38,6 @@ from gradmesh.worker.lifecycle import (
 )
 from gradmesh.worker.publication import TrainedModel
 from gradmesh.worker.recovery import recover_worker
-from gradmesh.worker.shard_monitor import ShardReplacedError
 from gradmesh.worker.signer import CertificateSigner
 
 
@@ -61,7 +61,7 @@ def run_learner(
         membership: That of `kit`. It gets the amendments of the log before `open_learner` runs.
 
     Raises:
-        ShardReplacedError: The worker has stopped, and must open its shard again.
+        RestartRequiredError: The worker has stopped, and must open its shard and its log again.
     """
     index, manifest, host = get_worker_index(kit), kit.manifest, host or WorkerHost()
     job_id, settings = manifest.job_id, manifest.create_protocol_settings()
@@ -131,6 +131,6 @@ def run_learner(
         if driver.result:
             # A finished worker never votes again.
             delete_counter(job_id, index)
-    if driver.has_replaced_shard:
-        raise ShardReplacedError(f"worker {index} has a new signed shard; start it with that one")
+    if driver.restart_reason:
+        raise RestartRequiredError(f"worker {index} must start again, for {driver.restart_reason}")
     return driver.result

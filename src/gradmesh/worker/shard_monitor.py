@@ -16,10 +16,6 @@ from gradmesh.provisioning.shard_identity import ShardRecord, is_signed_director
 from gradmesh.threads import DaemonExecutor
 
 
-class ShardReplacedError(GradmeshError):
-    """`members update` has signed another shard than the one that the worker had opened."""
-
-
 class ShardMonitor:
     """`kit` has the amendments with which the shard was opened. The node updates `membership`.
 
