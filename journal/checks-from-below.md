@@ -32,3 +32,6 @@ that is its site's only way out can continue until it is revoked. It is named.
 From 60 members on, a leader and two co-signers can certify two entries with one index, and two halves then waited for ever. Requiring 6 of 7 signatures
 would make every second absent root end a term. The digest now breaks the tie, but only after that term: within it, both could get a quorum. A worker to which the
 attackers have secretly shown a child of the losing entry keeps its log, and needs a waiver.
+
+`test_a_worker_that_alone_has_seen_a_commit_continues_after_a_fork` now shows that, as an expected failure. No tie-break repairs it: the next term's quorum may share only `f + 1` members with the one that voted, so it cannot tell which entry had a quorum.
+That needs a second round of votes for each entry, as in PBFT. The worker could discard its log by itself on the evidence of the two entries, but that would only automate the loss of its published round.
