@@ -8,7 +8,6 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Literal, NamedTuple
 
-import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
@@ -18,6 +17,7 @@ from gradmesh.data.tables.snapshot import TableEntry
 from gradmesh.errors import GradmeshError, ReadError
 from gradmesh.objects import find_object
 from gradmesh.paths import read_file, suppress_absence
+from gradmesh.storage.checked_json import decode_checked_json, encode_checked_json
 from gradmesh.storage.files import write_atomically
 
 # One gradient can span several changes, and reports whether any of them has removed rows.
@@ -129,7 +129,7 @@ class FileHistory:
         self._stored = _HistoryFile(changes=[])
         # A damaged history counts as a lost one, so the worker uses all current files.
         with suppress(FileNotFoundError, ValueError):
-            self._stored = msgspec.json.decode(read_file(path), type=_HistoryFile)
+            self._stored = decode_checked_json(read_file(path), _HistoryFile)
 
     @property
     def is_empty(self) -> bool:
@@ -216,7 +216,7 @@ class FileHistory:
         if (stored := _HistoryFile(changes=changes, tables=tables)) == self._stored:
             return
         try:
-            write_atomically(self._path, msgspec.json.encode(stored))
+            write_atomically(self._path, encode_checked_json(stored))
         except OSError as error:
             raise GradmeshError(
                 f"{self._path}: {error.strerror}; check the disk and its free space"

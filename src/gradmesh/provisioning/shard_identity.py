@@ -38,6 +38,7 @@ from gradmesh.paths import read_file
 from gradmesh.provisioning.kit import SignedShard
 from gradmesh.provisioning.manifest import Manifest
 from gradmesh.provisioning.statistics_file import omit_private_values
+from gradmesh.storage.checked_json import decode_checked_json, encode_checked_json
 from gradmesh.storage.files import write_atomically
 
 _RECORD_FILE_NAME = "shard-identity.json"
@@ -219,14 +220,14 @@ def matches_latest_start(path: Path, state_directory: Path) -> bool:
 def save_shard_record(state_directory: Path, record: ShardRecord) -> None:
     """Call this once the shard has been read, so that an invalid one is not recorded."""
     if record != _read_record(state_directory):
-        write_atomically(state_directory / _RECORD_FILE_NAME, msgspec.json.encode(record))
+        write_atomically(state_directory / _RECORD_FILE_NAME, encode_checked_json(record))
 
 
 def _read_record(state_directory: Path) -> ShardRecord:
     """Without a valid record, the signed fingerprints decide alone."""
     path = state_directory / _RECORD_FILE_NAME
     try:
-        return msgspec.json.decode(read_file(path), type=ShardRecord)
+        return decode_checked_json(read_file(path), ShardRecord)
     except (FileNotFoundError, ValueError):
         return ShardRecord()
 
