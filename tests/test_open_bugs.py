@@ -1,14 +1,10 @@
 """Known issues that belong to no other test file. docs/known-issues.md has a line for each."""
 
-from pathlib import Path
-
-import numpy as np
 import pytest
 
-from gradmesh.errors import DivergenceError, InputError
+from gradmesh.errors import DivergenceError
 from tests.compatibility import test_earlier_absences as earlier_absences
 from tests.data.splits import apply_change, open_worker, read_rows, write_rows
-from tests.launcher.test_changed_runs import list_shards
 from tests.protocol.cluster import run_simulator
 from tests.protocol.slow_jobs import get_model
 from tests.protocol.test_divergence import replace_gradients
@@ -30,16 +26,6 @@ def test_steps_after_a_restore_have_the_rows_of_expired_files(tmp_path):
         apply_change(worker, 100)
     with open_worker(tmp_path, "identifier") as worker:
         assert read_rows(worker.shard, range(10)) == expected
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="labels may arrive late")
-def test_a_run_with_a_time_column_does_not_resume_on_edited_files(workspace):
-    write_rows(Path(), "a.csv", rows := np.arange(500))
-    workspace.write_file("job.toml", '[data]\nshards = "shard"\ntime_column = "time"')
-    list_shards()
-    write_rows(Path(), "a.csv", rows, amount=-rows)
-    with pytest.raises(InputError, match="differs"):
-        list_shards()
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="that release has no record of it")

@@ -21,6 +21,7 @@ from gradmesh.worker.model_output import MODEL_FILE_NAME
 
 _BLOCK_BYTES = 8 << 20
 _MAX_COMPARED_BYTES = 32 << 30
+_SIZE_PREFIX = "size:"
 
 
 class FileFingerprint(Struct, frozen=True):
@@ -28,40 +29,56 @@ class FileFingerprint(Struct, frozen=True):
     modified_ns: int
     digest: str
 
+    @property
+    def is_size_only(self) -> bool:
+        return self.digest.startswith(_SIZE_PREFIX)
 
-def fingerprint_file(path: Path, known: FileFingerprint | None = None) -> FileFingerprint:
-    with translate_os_errors(path), path.open("rb") as file:
+
+def fingerprint_file(
+    path: Path, known: FileFingerprint | None = None, *, is_size_only: bool = False
+) -> FileFingerprint:
+    with translate_os_errors(path):
         status = path.stat()
         if known and (known.size, known.modified_ns) == (status.st_size, status.st_mtime_ns):
             return known
-        digest = hashlib.sha256()
-        while block := file.read(_BLOCK_BYTES):
-            digest.update(block)
-    return FileFingerprint(status.st_size, status.st_mtime_ns, digest.hexdigest())
+        digest = f"{_SIZE_PREFIX}{status.st_size}"
+        if not (known.is_size_only if known else is_size_only):
+            with path.open("rb") as file:
+                content_hash = hashlib.sha256()
+                while block := file.read(_BLOCK_BYTES):
+                    content_hash.update(block)
+            digest = content_hash.hexdigest()
+    return FileFingerprint(status.st_size, status.st_mtime_ns, digest)
 
 
-def list_compared_files(shard: Path, job_document: dict[str, Any]) -> list[Path]:
-    """Return the files whose content a resumed run must still have.
+def list_compared_files(shard: Path, job_document: dict[str, Any]) -> dict[Path, bool]:
+    """Return the files that a resumed run must still have, each with its `is_size_only`.
 
-    With a time column, the files of a directory get late labels and expire. Such a directory, and
-    one that would take minutes to read, is identified as in a deployment.
+    That is set in a directory that would take minutes to read. With a time column, the files of a
+    directory get late labels and expire, so `RunRecord.row_samples` stands for them.
     """
     files = list_files(shard)
     if not is_directory(shard):
-        return files
+        return dict.fromkeys(files, False)
+    if "time_column" in job_document.get("data", {}):
+        return {}
     with translate_os_errors(shard):
-        is_large = sum(file.stat().st_size for file in files) > _MAX_COMPARED_BYTES
-    return [] if is_large or "time_column" in job_document.get("data", {}) else files
+        return dict.fromkeys(files, sum(f.stat().st_size for f in files) > _MAX_COMPARED_BYTES)
 
 
 class RunRecord(Struct, frozen=True, kw_only=True):
-    """The job file and data of a run. Paths are relative to `job_directory` where possible."""
+    """The job file and data of a run. Paths are relative to `job_directory` where possible.
+
+    Attributes:
+        row_samples: The results of `sample_labelled_rows`, by worker index and file name.
+    """
 
     format_version: Literal[1] = 1
     job_directory: str
     job_document: dict[str, Any] = {}
     shards: list[str]
     files: dict[str, FileFingerprint]
+    row_samples: dict[int, dict[str, dict[int, float]]] = {}
 
 
 def get_relative_name(job_path: Path, path: Path) -> str:
@@ -74,7 +91,7 @@ def create_run_record(
     job_path: Path,
     document: dict[str, Any],
     shards: list[Path],
-    known_files: dict[str, FileFingerprint],
+    known_files: dict[str, FileFingerprint] | None = None,
 ) -> RunRecord:
     """Describe `shards`. A file whose size and modification time are known is not read again.
 
@@ -82,11 +99,12 @@ def create_run_record(
     table's log has removed, as in a compaction, keep their fingerprints.
     """
     directory, get_name = job_path.parent, partial(get_relative_name, job_path)
+    is_new, known_files = known_files is None, known_files or {}
     files = {
-        get_name(file): fingerprint_file(file, known_files.get(get_name(file)))
+        get_name(file): fingerprint_file(file, known_files.get(get_name(file)), is_size_only=flag)
         for shard in shards
-        for file in list_compared_files(shard, document)
-        if not known_files or file == shard or get_name(file) in known_files
+        for file, flag in list_compared_files(shard, document).items()
+        if is_new or file == shard or get_name(file) in known_files
     }
     removed_names = known_files.keys() - files.keys()
     files |= {name: known_files[name] for name in removed_names if find_table(directory / name)}
@@ -178,11 +196,13 @@ class RunDirectory:
             self.link_shard(index, data_path)
             return
         files = {n: f for n, f in record.files.items() if not Path(n).is_relative_to(shard_name)}
-        for file in list_compared_files(Path(root, shard_name), record.job_document):
+        for file, flag in list_compared_files(Path(root, shard_name), record.job_document).items():
             name = str(Path(*file.parts))
             name = name if os.path.isabs(shard_name) else name.removeprefix(f"{root}/")
-            files[name] = fingerprint_file(file, record.files.get(name))
-        record = msgspec.structs.replace(record, files=files)
+            files[name] = fingerprint_file(file, record.files.get(name), is_size_only=flag)
+        record = msgspec.structs.replace(
+            record, files=files, row_samples=record.row_samples | {index: {}}
+        )
         write_atomically(self.record_path, msgspec.json.encode(record))
         if os.path.lexists(link := self.added_shards_directory / str(index)):
             link.unlink()

@@ -71,7 +71,7 @@ class RowRoles(Struct, frozen=True):
             if (indexes := next(iter(rows.values())).row_indexes) is not None:
                 is_withheld, has_id = is_withheld[indexes], has_id[indexes]
             if self.identity.uses_values and not has_id.all():
-                is_withheld |= self._select_hashes(_hash_features(rows, encoding)) & ~has_id
+                is_withheld |= self._select_hashes(hash_features(rows, encoding)) & ~has_id
             yield replace(batch, is_withheld=is_withheld)
 
     def has_identity(self, file: DataFile, encoding: FeatureEncoding) -> bool:
@@ -94,7 +94,7 @@ class RowRoles(Struct, frozen=True):
             times = np.column_stack([parse_timestamps(chunk[name]) for name in names])
             times[is_null := np.isnan(times)] = np.nan
             hashes = hash_encoded_rows(encode_training_chunk(chunk, encoding, config))
-            is_withheld = self._select_hashes(_hash_features(chunk, encoding))
+            is_withheld = self._select_hashes(hash_features(chunk, encoding))
             yield np.column_stack([hashes, times.view(np.uint64)])[is_withheld & ~is_null.all(1)]
 
     def _select_hashes(self, hashes: Hashes) -> NDArray[np.bool_]:
@@ -150,7 +150,7 @@ class _RowNumbering:
         if not len(indexes):
             return []
         rows = {name: replace(c, values=c.values.take(indexes)) for name, c in chunk.items()}
-        return list(map(int, _hash_features(rows, self._encoding)))
+        return list(map(int, hash_features(rows, self._encoding)))
 
     def _select_offsets(self, label: int, row_count: int) -> NDArray[np.intp]:
         """Return which of the next `row_count` rows with `label` are withheld."""
@@ -182,7 +182,7 @@ def _hash_identifiers(column: Column, encoding: FeatureEncoding) -> Hashes:
     )
 
 
-def _hash_features(chunk: _Chunk, encoding: FeatureEncoding) -> Hashes:
+def hash_features(chunk: _Chunk, encoding: FeatureEncoding) -> Hashes:
     """The label is omitted, so that its correction changes no role."""
     hashes = np.zeros(len(next(iter(chunk.values())).values), np.uint64)
     for name, kind in _list_kinds(encoding).items():

@@ -15,6 +15,7 @@ from gradmesh.client.run_directory import (
     fingerprint_file,
     get_relative_name,
 )
+from gradmesh.data.replaced_rows import TimedRows, find_replaced_files, sample_labelled_rows
 from gradmesh.data.shard_fingerprint import FileDigest, find_digests
 from gradmesh.data.shards import find_shards, list_data_files, list_files
 from gradmesh.data.tables.snapshot import find_table
@@ -30,10 +31,26 @@ from gradmesh.paths import (
     resolve_path,
 )
 from gradmesh.provisioning.kit import SignedShard, load_kit
+from gradmesh.provisioning.manifest import Manifest
 from gradmesh.provisioning.shard_identity import is_same_shard, matches_latest_start
 from gradmesh.storage.files import write_atomically
 
 _MAX_LISTED_DIFFERENCES = 10
+# The start and each resumption read one chunk of this many files.
+_SAMPLED_FILE_COUNT = 1024
+
+
+def sample_shards(manifest: Manifest, shards: list[Path]) -> dict[int, dict[str, TimedRows]]:
+    """Return `RunRecord.row_samples`, from each directory's last files."""
+    config, count = manifest.job.data, -(-_SAMPLED_FILE_COUNT // len(shards))
+    return {
+        index: {
+            file.name: sample_labelled_rows(file, manifest.encoding, config)
+            for file in list_data_files(shard)[-count:]
+        }
+        for index, shard in enumerate(shards)
+        if config.time_column and is_directory(shard)
+    }
 
 
 def check_run(job_path: Path, document: dict[str, Any], job: Job, run: RunDirectory) -> None:
@@ -68,6 +85,7 @@ def check_run(job_path: Path, document: dict[str, Any], job: Job, run: RunDirect
     differences = differences or [
         *_compare_directories(run, signed_shards, paths),
         *_compare_moved_tables(run, previous, record, without_id),
+        *_compare_row_samples(kit.manifest, previous, job_path.parent, names or {}),
     ]
     if differences:
         raise InputError(
@@ -85,7 +103,10 @@ def check_run(job_path: Path, document: dict[str, Any], job: Job, run: RunDirect
         if former_paths.intersection((Path(name), *Path(name).parents))
     }
     record = msgspec.structs.replace(
-        record, shards=list(all_names.values()), files=former_files | record.files
+        record,
+        shards=list(all_names.values()),
+        files=former_files | record.files,
+        row_samples=previous.row_samples,
     )
     for index, path in added_shards.items():
         if path != run.find_shard(index):
@@ -175,6 +196,12 @@ def _compare_shards(previous: RunRecord, record: RunRecord) -> list[str]:
             differences.append(f"{name} was added")
         elif fingerprint.digest != previous.files[name].digest:
             differences.append(f"the content of {name} changed")
+        elif (
+            fingerprint.is_size_only
+            and previous.job_directory == record.job_directory
+            and previous.files[name].modified_ns not in (-1, fingerprint.modified_ns)
+        ):
+            differences.append(f"{name} was modified, and its shard is too large to compare")
     if not differences and previous.shards != record.shards:
         differences.append("data.shards assigns the files to other workers")
     return differences
@@ -186,11 +213,29 @@ def _drop_moved_files(
     """Return `expected` without the files that a split has moved to one of `added_shards`."""
     missing = {name: known for name, known in expected.files.items() if name not in record.files}
     sizes = {known.size for known in missing.values()}
+    flags = {known.is_size_only for known in missing.values()}
     paths = (path for shard in filter(path_exists, added_shards) for path in list_files(shard))
-    digests = {fingerprint_file(p).digest for p in paths if sizes and p.stat().st_size in sizes}
+    digests = {
+        fingerprint_file(path, is_size_only=flag).digest
+        for path in paths
+        if sizes and path.stat().st_size in sizes
+        for flag in flags
+    }
     moved_names = {name for name, known in missing.items() if known.digest in digests}
     files = {name: known for name, known in expected.files.items() if name not in moved_names}
     return msgspec.structs.replace(expected, files=files)
+
+
+def _compare_row_samples(
+    manifest: Manifest, previous: RunRecord, job_directory: Path, names: dict[int, str]
+) -> Iterator[str]:
+    for index in sorted(previous.row_samples.keys() & names.keys()):
+        samples, files = (
+            previous.row_samples[index],
+            list_data_files(job_directory / names[index], {}),
+        )
+        for name in find_replaced_files(samples, files, manifest.encoding, manifest.job.data):
+            yield f"most rows of {names[index]}/{name} changed"
 
 
 def _compare_directories(

@@ -16,7 +16,7 @@ from gradmesh.client.run_directory import RunDirectory, create_run_record
 from gradmesh.config_file import read_toml
 from gradmesh.errors import InputError
 from gradmesh.job import Job, parse_job
-from gradmesh.launcher.run_comparison import check_run
+from gradmesh.launcher.run_comparison import check_run, sample_shards
 from gradmesh.migration.jobs import convert_document
 from gradmesh.paths import path_exists
 from gradmesh.provisioning.kit import load_kit, read_manifest
@@ -81,7 +81,8 @@ def _create_run(
                 "directory"
             )
     shards = [Path(shard.path) for shard in plan.shards]
-    record = create_run_record(job_path, document, shards, {})
+    record = create_run_record(job_path, document, shards)
+    record = msgspec.structs.replace(record, row_samples=sample_shards(plan.manifest, shards))
     write_atomically(run.record_path, msgspec.json.encode(record))
     if run.kits_directory.exists():
         shutil.rmtree(run.kits_directory)
