@@ -7,3 +7,5 @@
 A model file must still have the key, because it encodes keys.
 
 **Test:** `test_other_users_cannot_read_a_manifest_with_a_hash_key`.
+
+A later review found the key also in a run's `run.json`, which has the job file. It now has the same mode. Test: `test_other_users_cannot_read_the_hash_key_of_a_run`.

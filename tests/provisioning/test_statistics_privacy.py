@@ -5,8 +5,10 @@ import os
 import numpy as np
 import pytest
 
+from gradmesh.client.run_directory import RunDirectory
 from gradmesh.data.reader import read_all
 from gradmesh.errors import InputError
+from gradmesh.launcher.run_setup import open_run
 from gradmesh.provisioning.kit import load_kit, write_manifest
 from gradmesh.provisioning.preflight import check_job
 from gradmesh.provisioning.provision import provision_job
@@ -84,3 +86,10 @@ def test_other_users_cannot_read_a_manifest_with_a_hash_key(tmp_path, secret, is
         os.umask(previous_umask)
     modes = [path.stat().st_mode & 0o077 for path in tmp_path.rglob("manifest.json")]
     assert [not mode for mode in modes] == [is_private] * 3
+
+
+def test_other_users_cannot_read_the_hash_key_of_a_run(tmp_path):
+    write_shard(tmp_path / "a.csv", range(2000))
+    with open_run(write_job(tmp_path, SECRETS[0]), run := RunDirectory(tmp_path / "run")):
+        paths = [p for p in run.path.rglob("*.json") if SECRETS[0] in p.read_text()]
+    assert run.record_path in paths and not any(path.stat().st_mode & 0o077 for path in paths)

@@ -15,7 +15,7 @@ from gradmesh.data.shards import list_files
 from gradmesh.data.tables.snapshot import find_table
 from gradmesh.errors import InputError, translate_os_errors
 from gradmesh.paths import is_directory, is_regular_file, path_exists, resolve_directories
-from gradmesh.provisioning.kit import MANIFEST_FILE_NAME
+from gradmesh.provisioning.kit import MANIFEST_FILE_NAME, PRIVATE_MODE
 from gradmesh.storage.files import create_directory, sync_directory, write_atomically
 from gradmesh.worker.model_output import MODEL_FILE_NAME
 
@@ -170,6 +170,10 @@ class RunDirectory:
                 "later one, or choose another output directory"
             ) from None
 
+    def write_record(self, record: RunRecord) -> None:
+        mode = PRIVATE_MODE if "hash_key" in record.job_document.get("data", {}) else 0o644
+        write_atomically(self.record_path, msgspec.json.encode(record), mode)
+
     def find_shard(self, index: int) -> Path:
         record, link = self.read_record(), self.added_shards_directory / str(index)
         if index < len(record.shards) and not os.path.lexists(link):
@@ -203,7 +207,7 @@ class RunDirectory:
         record = msgspec.structs.replace(
             record, files=files, row_samples=record.row_samples | {index: {}}
         )
-        write_atomically(self.record_path, msgspec.json.encode(record))
+        self.write_record(record)
         if os.path.lexists(link := self.added_shards_directory / str(index)):
             link.unlink()
             sync_directory(link.parent)

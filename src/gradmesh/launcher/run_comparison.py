@@ -33,7 +33,6 @@ from gradmesh.paths import (
 from gradmesh.provisioning.kit import SignedShard, load_kit
 from gradmesh.provisioning.manifest import Manifest
 from gradmesh.provisioning.shard_identity import is_same_shard, matches_latest_start
-from gradmesh.storage.files import write_atomically
 
 _MAX_LISTED_DIFFERENCES = 10
 # The start and each resumption read one chunk of this many files.
@@ -112,7 +111,7 @@ def check_run(job_path: Path, document: dict[str, Any], job: Job, run: RunDirect
         if path != run.find_shard(index):
             run.link_shard(index, path)
     if record != previous:
-        write_atomically(run.record_path, msgspec.json.encode(record))
+        run.write_record(record)
 
 
 def _locate_added_shards(

@@ -24,7 +24,7 @@ from gradmesh.provisioning.preflight import JobPlan, check_job
 from gradmesh.provisioning.provision import write_kits
 from gradmesh.storage.counter import mark_first_start
 from gradmesh.storage.disk import DirectoryReader
-from gradmesh.storage.files import create_directory, write_atomically
+from gradmesh.storage.files import create_directory
 from gradmesh.storage.lock import DirectoryLock, DirectoryLockedError
 from gradmesh.storage.segments import list_segment_numbers
 
@@ -83,7 +83,7 @@ def _create_run(
     shards = [Path(shard.path) for shard in plan.shards]
     record = create_run_record(job_path, document, shards)
     record = msgspec.structs.replace(record, row_samples=sample_shards(plan.manifest, shards))
-    write_atomically(run.record_path, msgspec.json.encode(record))
+    run.write_record(record)
     if run.kits_directory.exists():
         shutil.rmtree(run.kits_directory)
     manifest = msgspec.structs.replace(plan.manifest, runs_all_rounds=has_faults)
