@@ -14,3 +14,9 @@
 The expected failure has two rows that could be separate events.
 
 Tests: `test_a_shard_that_has_mostly_rows_of_another_is_refused` and `test_shards_whose_rows_recur_by_chance_are_accepted`.
+
+## A common first file was taken for most of a shard
+
+An independent test of the clients gave two shards of 980,000 rows one common file of 80,000, which sorted first. `provision` refused them, because the first rows are no sample of the other files.
+Now a shard of several files counts as contained in another only if the sample has all of its rows. Hashing every row would decide more cases, but costs about 0.5 s for each million.
+Test: `test_a_common_first_file_counts_only_as_its_part_of_a_shard`.

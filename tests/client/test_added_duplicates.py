@@ -109,6 +109,21 @@ def test_a_shard_that_has_mostly_rows_of_another_is_refused(workspace, rows, is_
             run_command()
 
 
+@pytest.mark.parametrize("own_count", [0, 9000])
+def test_a_common_first_file_counts_only_as_its_part_of_a_shard(workspace, monkeypatch, own_count):
+    monkeypatch.setattr("gradmesh.data.row_identity._SAMPLE_ROW_COUNT", 1300)
+    values = np.random.default_rng(0).normal(size=(2, 30_000))
+    table = pa.table({"x": values[0], "y": values[1], "label": values[0] > values[1]})
+    for index, count in enumerate([9000, own_count]):
+        (directory := workspace.path / f"shards/{index}").mkdir(parents=True)
+        pq.write_table(table[:800], directory / "common.parquet")
+        pq.write_table(table.slice(10_000 * (index + 1), count), directory / "own.parquet")
+    job_path = workspace.write_file("job.toml", 'data.shards = "shards/*"')
+
+    with nullcontext() if own_count else pytest.raises(InputError, match="most rows"):
+        check_job(job_path)
+
+
 def test_shards_whose_rows_recur_by_chance_are_accepted(workspace):
     for index in range(2):
         rows = np.flatnonzero(np.random.default_rng(index).random(8000) < 0.9)

@@ -14,8 +14,8 @@ from gradmesh.client.run_directory import RunDirectory
 from gradmesh.data.memo import Memo
 from gradmesh.data.merged_statistics import CLIP_LIMIT
 from gradmesh.data.reader import encode_file
-from gradmesh.data.row_identity import sample_rows
-from gradmesh.data.row_sketches import RowSketch, find_contained_shards
+from gradmesh.data.row_identity import RowSample, sample_rows
+from gradmesh.data.row_sketches import find_contained_shards
 from gradmesh.data.shard_fingerprint import compute_shard_fingerprint, find_digests
 from gradmesh.data.shard_id import TABLE_ID_PREFIX
 from gradmesh.data.shards import find_shared_path, list_data_files
@@ -130,12 +130,12 @@ def check_row_sketches(
     """Compare the first rows of `shard` with those of the members on this machine."""
     config, paths = cluster.job.data, {i: other.path for i, other in others.items() if other.path}
     for index, path in paths.items() if shard.sample.sketch else ():
-        sketch: RowSketch = ()
+        sample = RowSample()
         # That member reports its own invalid files.
         with suppress(InputError):
             sources = select_window_rows(list_data_files(path), config, Memo()).sources
-            sketch = sample_rows(sources, config, list_column_kinds(shard.columns)).sketch
-        if any(find_contained_shards(dict(enumerate([sketch, shard.sample.sketch])))):
+            sample = sample_rows(sources, config, list_column_kinds(shard.columns))
+        if any(find_contained_shards(dict(enumerate([sample, shard.sample])))):
             raise InputError(
                 f"most rows of {shard.path} are in the shard of worker {index}, or the reverse, so "
                 f"these would have twice their weight; name another shard, or remove worker {index}"

@@ -4,6 +4,7 @@ import re
 from collections import defaultdict
 from collections.abc import Collection, Iterator, Mapping, Sequence
 from dataclasses import replace
+from functools import partial
 
 import numpy as np
 from msgspec import Struct
@@ -46,6 +47,8 @@ class RowSample(Struct, frozen=True, omit_defaults=True):
         identifying_columns: Those in which rows have equal values only if they are equal.
         has_time_of_day: Whether any timestamp is more than a date.
         sketch: Empty if separate events can have equal rows.
+        is_prefix: Whether the shard has several files, and rows beyond the sample. Its first file
+            may be one that all sites have, so `sketch` does not stand for the others.
     """
 
     equal_fraction: float = 0.0
@@ -53,6 +56,7 @@ class RowSample(Struct, frozen=True, omit_defaults=True):
     identifying_columns: tuple[str, ...] = ()
     has_time_of_day: bool = False
     sketch: RowSketch = ()
+    is_prefix: bool = False
 
     @property
     def has_equal_rows(self) -> bool:
@@ -90,13 +94,17 @@ def sample_rows(
                     n: column for n, column in chunk.items() if n in kinds or n in optional_names
                 }
 
+    has_several_files = len({source.file for source in sources}) > 1
+    sample_columns = partial(
+        _sample_columns, kinds=kinds, hash_key=config.hash_key, has_several_files=has_several_files
+    )
     try:
-        return _sample_columns(read_rows(ignored), kinds, config.hash_key)
+        return sample_columns(read_rows(ignored))
     except InputError as error:
         if isinstance(error, ReadError) or not ignored:
             raise
         # An ignored column may have any content.
-        return _sample_columns(read_rows(()), kinds, config.hash_key)
+        return sample_columns(read_rows(()))
 
 
 def find_named_identifiers(samples: Sequence[RowSample]) -> list[str]:
@@ -150,7 +158,11 @@ def _find_identifying_columns(samples: Sequence[RowSample]) -> list[str]:
 
 
 def _sample_columns(
-    chunks: Iterator[dict[str, Column]], kinds: Mapping[str, ColumnKind], hash_key: str | None
+    chunks: Iterator[dict[str, Column]],
+    kinds: Mapping[str, ColumnKind],
+    hash_key: str | None,
+    *,
+    has_several_files: bool,
 ) -> RowSample:
     row_hashes, column_hashes = list[Hashes](), defaultdict[str, list[Hashes]](list)
     row_count, varied_count, has_time_of_day = 0, 0, False
@@ -183,7 +195,10 @@ def _sample_columns(
     equal_fraction = 1 - distinct_count / row_count
     has_sketch = varied_count >= _MIN_VARIED_COLUMN_COUNT and equal_fraction < _MIN_EQUAL_FRACTION
     sketch = create_row_sketch(np.concatenate(row_hashes), hash_key) if has_sketch else ()
-    return RowSample(equal_fraction, distinct_count, tuple(names), has_time_of_day, sketch)
+    is_prefix = has_several_files and row_count == _SAMPLE_ROW_COUNT
+    return RowSample(
+        equal_fraction, distinct_count, tuple(names), has_time_of_day, sketch, is_prefix
+    )
 
 
 def _count_distinct(parts: Sequence[Hashes]) -> int:

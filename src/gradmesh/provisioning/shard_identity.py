@@ -74,8 +74,8 @@ def describe_duplicate_shards(shards: Sequence[ShardStatistics]) -> Iterator[str
                 f"{shards[first_index].path} and {shard.path}, so these would have twice their "
                 "weight; give each worker its own shard"
             )
-    sketches = {index: shards[index].sample.sketch for index in first_indices.values()}
-    for first_index, index in find_contained_shards(sketches):
+    samples = {index: shards[index].sample for index in first_indices.values()}
+    for first_index, index in find_contained_shards(samples):
         yield (
             f"most rows of one of {shards[first_index].path} and {shards[index].path} are in the "
             f"other, so these would have twice their weight; give the workers {first_index} and "
