@@ -8,13 +8,14 @@ import pytest
 from msgspec.structs import replace
 from safetensors.numpy import load_file
 
-from gradmesh.protocol import Gradient, LearnerState
+from gradmesh.protocol import Gradient, LearnerState, decode_mask
 from gradmesh.provisioning.kit import read_manifest
 from gradmesh.provisioning.provision import provision_job
 from gradmesh.simulation.faults import FaultPlan
+from gradmesh.simulation.scenario import Timing
 from gradmesh.simulation.simulator import Simulator
 from gradmesh.simulation.weight_test import create_topology, create_weight_test
-from tests.protocol.cluster import create_settings
+from tests.protocol.cluster import create_settings, find_newest_node, run_to_position
 from tests.workspace import TRAIN
 
 ROUNDS, SLOW_INDEX = 60, 7
@@ -94,3 +95,19 @@ def test_no_minibatch_is_applied_in_two_steps(speed):
     )
     simulator.run_until_finished()
     assert simulator.get_final_models()[0][:-1].max() == 1
+
+
+def test_a_worker_whose_gradient_outlasts_its_round_continues_with_the_next_rows():
+    """That gradient is the next round's late total, so at most every second one is a repetition."""
+    settings = replace(create_settings(10_000), local_steps=1)
+    timing = Timing(round_seconds=0.5, jitter=0.05)
+    simulator = Simulator(create_weight_test(settings, create_topology([20]), timing=timing))
+    run_to_position(simulator, 3)
+    simulator.workers[SLOW_INDEX].timing = dataclasses.replace(timing, vector_seconds=0.12)
+    late_count = repeated_count = 0
+    for position in range(4, 30):
+        run_to_position(simulator, position)
+        round_sum = find_newest_node(simulator).state.header.round_sum
+        late_count += decode_mask(round_sum.stale) >> SLOW_INDEX & 1
+        repeated_count += round_sum.step_counts.get(SLOW_INDEX) == 0
+    assert 0 < 2 * repeated_count <= late_count + 1

@@ -69,7 +69,7 @@ class Contributor:
         self._task_key: Hashable = None
         self._task_model_number = 0
         self._retry_at = math.inf
-        self._is_slow = False
+        self._is_slow = self._is_past_cursor = False
         # The latest long pause by its position, at which a loop may pause again in a repair.
         self._pause_seconds: dict[int, float] = {}
         self._lookahead: Lookahead | None = None
@@ -103,7 +103,8 @@ class Contributor:
             is_late = self.is_computing and not is_fresh
             return self._is_slow or is_late or self._find_unapplied_total(context) is not None
         is_current = self._task_key == _create_task_key(context)
-        return self._is_slow or is_current != self.is_computing
+        is_late = is_current and self._is_past_cursor
+        return self._is_slow or is_late or is_current != self.is_computing
 
     def start_gradient(
         self, context: RoundContext, pace: Pace, now: float
@@ -126,9 +127,13 @@ class Contributor:
         if plan.needs_validation and plan.reference_index is not None:
             reference = self._find_reference(plan.reference_index)
         step_count, step_index = self._plan_step_count(pace), plan.get_cursor(self._index)
-        if (self._is_slow or unapplied) and usable:
+        # A worker that was still computing at the entry has voted, so the round does not wait.
+        is_late = usable and usable.total.weight and usable.total.model_number < plan.model_number
+        is_late = is_late and self.finished_at > now - pace.delay_seconds
+        if (self._is_slow or is_late or unapplied) and usable:
             # This round will have that total before the new one is complete.
             step_index = usable.total.next_step_index
+        self._is_past_cursor = step_index != plan.get_cursor(self._index)
         task = GradientTask(
             step_index,
             step_count,
@@ -218,7 +223,8 @@ class Contributor:
         is_repeated = not result.total.weight and result in self._contributions
         if self._task_key is not None and not is_repeated:
             latest = self._contributions[-1].total if self._contributions else None
-            if task.is_ahead and latest and latest.step_index == task.step_index:
+            is_ahead = task.is_ahead or self._is_past_cursor
+            if is_ahead and latest and latest.step_index == task.step_index:
                 # The round has missed the total before those two, which must remain.
                 self._contributions.pop()
             self._contributions.append(result)
