@@ -63,7 +63,6 @@ def test_a_worker_that_delays_its_pushes_does_not_set_the_pace():
     assert simulator.queue.now - started_at < 1.7 * 40 * routes.ROUND_SECONDS
 
 
-@LENGTHENS_ROUNDS
 def test_a_slow_leader_of_short_rounds_costs_little_more_than_one_timeout():
     fault = {"kind": "slow_role", "workers": [routes.ROSTER.get_leader(2)], "scale": 0.4}
     simulator = routes.create_job(faults=[fault], network={"reroute_rounds": 20})

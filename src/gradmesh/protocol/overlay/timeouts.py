@@ -31,6 +31,10 @@ class Timeouts:
         self.inherited_seconds: float | None = None
 
     @property
+    def has_measured_rounds(self) -> bool:
+        return bool(self._durations)
+
+    @property
     def leader_seconds(self) -> float:
         """How long a leader may take for an entry once it could have all pushes."""
         if not self._durations:

@@ -5,6 +5,7 @@ differently: load a checkpoint, and replay the entries after it.
 """
 
 import math
+from collections import deque
 from collections.abc import Callable
 from functools import partial
 from typing import Any, NamedTuple
@@ -29,6 +30,7 @@ from gradmesh.protocol.wire.records import Owner, Store
 
 # Loading a checkpoint takes about as long as this many steps.
 MAX_REPLAYED_COUNT = 8
+_DURATION_SAMPLE_COUNT = 3
 
 
 class _OwnCheckpoint(NamedTuple):
@@ -67,6 +69,7 @@ class Replica:
     Attributes:
         entry: The entry after which the learner has its state. None if that is unknown.
         started_at: The start of the learner's call in progress, or infinity.
+        call_durations: Those of the latest calls, most of which are steps.
         is_writing: Whether a checkpoint is being written.
     """
 
@@ -91,6 +94,7 @@ class Replica:
         self._idle_key: tuple[object, ...] = ()
         self.entry: EntryId | None = EntryId()
         self.started_at = math.inf
+        self.call_durations = deque([0.0], maxlen=_DURATION_SAMPLE_COUNT)
 
     @property
     def index(self) -> int:
@@ -323,8 +327,9 @@ class Replica:
         *,
         is_in_memory: bool = False,
     ) -> None:
-        def finish_call(result: Any, _: float) -> None:
+        def finish_call(result: Any, finished_at: float) -> None:
             self.started_at = math.inf
+            self.call_durations.append(finished_at - now)
             handle_result(result)
 
         self.started_at = now

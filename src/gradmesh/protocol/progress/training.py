@@ -10,6 +10,7 @@ from gradmesh.protocol.progress.job_log import JobLog
 from gradmesh.protocol.progress.replica import MAX_REPLAYED_COUNT, Replica
 from gradmesh.protocol.reduce.context import RoundContext
 from gradmesh.protocol.reduce.contributor import Contributor, Pace
+from gradmesh.protocol.reduce.deadlines import compute_max_round_seconds
 from gradmesh.protocol.wire.actions import ActionSink
 from gradmesh.protocol.wire.entries import EntryId
 
@@ -59,7 +60,7 @@ class Training:
         self._compute_seconds = self._typical_delay_seconds = self._head_at = 0.0
         self._head: EntryId | None = None
         self._uploads, self._downloads = _TransferTimer(), _TransferTimer()
-        self._has_joined = self.is_stalled = self.is_lagging = False
+        self._has_joined = self._has_slow_steps = self.is_stalled = self.is_lagging = False
 
     @property
     def is_idle(self) -> bool:
@@ -67,7 +68,8 @@ class Training:
         return self._replica.is_current and not self._contributor.is_computing
 
     def can_answer_within(self, seconds: float) -> bool:
-        return not self.is_stalled and (self._contributor.expected_seconds or 0.0) < seconds
+        is_able = not (self.is_stalled or self._has_slow_steps)
+        return is_able and (self._contributor.expected_seconds or 0.0) < seconds
 
     def will_save_checkpoint(self, entry: EntryId) -> bool:
         return not self.is_stalled and self._replica.will_save_checkpoint(entry)
@@ -118,8 +120,16 @@ class Training:
         if context.roster.attacker_count:
             backlog = context.head.index - replica.index
             self.is_lagging |= is_fetching_base or is_rejoining or backlog > MAX_REPLAYED_COUNT
+            self._has_slow_steps = self._falls_behind_at_any_pace(context)
+            self.is_lagging |= self._has_slow_steps and backlog > context.settings.max_total_age
         else:
             self.is_lagging |= is_catching_up
+
+    def _falls_behind_at_any_pace(self, context: RoundContext) -> bool:
+        """Return whether a step takes longer than a round may wait, so that no wait would help."""
+        max_seconds = compute_max_round_seconds(context, self._timeouts.round_seconds)
+        is_slow = min(self._replica.call_durations) > max_seconds
+        return is_slow and self._timeouts.has_measured_rounds
 
     def _start_gradient(self, context: RoundContext, now: float) -> None:
         if (header := self._job_log.state.header) and header.round_sum:

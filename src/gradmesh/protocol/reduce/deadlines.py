@@ -51,6 +51,19 @@ def scale_time(inbox: Inbox, time: float, factor: float = DEADLINE_FACTOR) -> fl
     return inbox.started_at + factor * (time - inbox.started_at)
 
 
+def compute_max_round_seconds(context: RoundContext, usual_seconds: float) -> float:
+    """Return the longest time that each round may take for one of the last `f` workers."""
+    is_fresh = context.plan.min_model_number == context.plan.fresh_model_number
+    factor = _FRESH_DEADLINE_FACTOR if is_fresh else DEADLINE_FACTOR
+    return max(factor * usual_seconds, _compute_pace_seconds(context))
+
+
+def _compute_pace_seconds(context: RoundContext) -> float:
+    """The rounds in which one total is usable may together take a liveness timeout."""
+    round_count = 1 + context.plan.fresh_model_number - context.plan.min_model_number
+    return context.settings.network.liveness_timeout_seconds / round_count
+
+
 def find_median_deadline(inbox: Inbox, mask: int) -> float:
     """Return the deadline that follows from the answers of half of the workers in `mask`."""
     arrival = inbox.find_arrival(mask, (mask.bit_count() + 1) // 2)
@@ -116,13 +129,10 @@ class RoundDeadline:
         self.start_round()
 
     def start_round(self) -> None:
-        plan, started_at = self._inbox.context.plan, self._inbox.started_at
+        context, started_at = self._inbox.context, self._inbox.started_at
         self._reported_at = self._sufficient_at = self._disconnected_at = math.inf
         timeout = self._network.liveness_timeout_seconds
-        # The rounds in which one total is usable may together take a timeout.
-        deadline = max(self._pace_deadline, started_at) + timeout / (
-            1 + plan.fresh_model_number - plan.min_model_number
-        )
+        deadline = max(self._pace_deadline, started_at) + _compute_pace_seconds(context)
         self._pace_deadline = min(deadline, started_at + timeout)
 
     def close_round(self, now: float) -> float:
