@@ -9,6 +9,8 @@ from tests.protocol import test_degraded_uplinks as uplinks
 from tests.protocol import test_lying_routes as routes
 from tests.protocol.cluster import (
     count_rounds,
+    create_simulator,
+    find_newest_node,
     get_final_state,
     run_simulator,
     run_to_position,
@@ -84,3 +86,16 @@ def test_a_new_term_does_not_stall_a_job_with_one_dial_between_its_sites():
     started_at, network = simulator.queue.now, simulator.scenario.settings.network
     run_to_position(simulator, 25)
     assert simulator.queue.now - started_at < network.liveness_timeout_seconds
+
+
+def test_no_handover_selects_a_worker_that_lags():
+    """The others would give a leader that is behind two start timeouts."""
+    network, timing = {"reroute_rounds": 30}, Timing(0.1)
+    simulator = create_simulator(create_topology([20]), 10_000, network=network, timing=timing)
+    run_to_position(simulator, 3)
+    election = find_newest_node(simulator).election
+    term, successor = election.term, election.roster.get_leader(election.term + 1)
+    simulator.workers[successor].timing = Timing(0.1, vector_seconds=0.8)
+    run_until(simulator, lambda: election.term > term)
+    assert election.leader != successor
+    assert count_rounds(simulator, 3) > 15

@@ -49,8 +49,17 @@ def test_a_worker_whose_round_trip_is_up_to_1_second_is_in_the_first_40_steps(li
     assert not simulator.list_omissions()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its links time out")
-@pytest.mark.parametrize(("seconds", "step_count"), [(1.0, 70), (1.6, 40)])
+LINKS_TIME_OUT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="its links time out")
+
+
+@pytest.mark.parametrize(
+    ("seconds", "step_count"),
+    [
+        (1.0, 70),
+        pytest.param(1.05, 70, marks=LINKS_TIME_OUT),
+        pytest.param(1.6, 40, marks=LINKS_TIME_OUT),
+    ],
+)
 def test_no_step_omits_a_worker_whose_round_trip_is_half_of_the_liveness_timeout_or_more(
     seconds, step_count
 ):

@@ -240,7 +240,7 @@ class Leader:
             # Co-signers need no push that a former child has since sent through another parent.
             pushes = selected
         closed = self._closed = _ClosedRound(context)
-        next_term = self._select_next_term(votes)
+        next_term = self._select_next_term(votes, subtree)
         self._inputs.select_inputs(pushes, next_term)
         timely_mask = inbox.find_answered_workers(find_median_deadline(inbox, inbox.answered_mask))
         self._late_masks.append(subtree.connected_mask & ~timely_mask)
@@ -268,7 +268,7 @@ class Leader:
         links = (link for peer, link in children.items() if mask >> peer & 1)
         return any(decode_mask(link.state.subtree).bit_count() > 1 for link in links)
 
-    def _select_next_term(self, votes: dict[int, Vote]) -> int | None:
+    def _select_next_term(self, votes: dict[int, Vote], subtree: Subtree) -> int | None:
         """Hand over to a leader that this one can dial, and so remains connected to."""
         context, first, links = self._inbox.context, self._first_context, self._links
         entry_count = context.head.index + 1 - first.head.index
@@ -277,7 +277,7 @@ class Leader:
             return None
         mask = create_mask(index for index, vote in votes.items() if not vote.incarnation)
         mask &= context.present_mask
-        roster, fast_mask = context.roster, mask & ~context.slow_mask
+        roster, fast_mask = context.roster, mask & ~(context.slow_mask | subtree.lagging_mask)
         terms = sorted(
             roster.list_successor_terms(context.term, first.present_mask),
             key=lambda term: self._narrow_mask >> roster.get_leader(term) & 1,
