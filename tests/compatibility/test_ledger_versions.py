@@ -16,7 +16,10 @@ from gradmesh.client.states import read_durable_state
 from gradmesh.errors import GradmeshError
 from gradmesh.protocol.progress.job_state import advance_job_state, create_job_state
 from gradmesh.protocol.progress.ledger import RestoreUpdate, StepUpdate
+from gradmesh.protocol.progress.transitions import Transition
+from gradmesh.protocol.progress.version4 import ledger as version4_ledger
 from gradmesh.protocol.progress.version4 import transitions
+from gradmesh.protocol.progress.version4.conversion import convert_ledger
 from gradmesh.protocol.reduce.clip_state import encode_clip_state
 from gradmesh.protocol.wire.vectors import join_stripes
 from gradmesh.worker.event_log import read_event_messages
@@ -29,6 +32,7 @@ from tests.compatibility.archives import (
 )
 from tests.compatibility.test_resumption import replace_addresses
 from tests.progress.logs import JobLog
+from tests.steering.test_ledger import create_continuous_log
 from tests.workspace import TIMEOUT_SECONDS, TRAIN
 
 RELEASE = "0.6.0"
@@ -117,6 +121,32 @@ def test_no_repair_after_the_upgrade_restores_across_an_earlier_set(workspace):
             update = log.append_round(rate=0.5)
             assert not isinstance(update, RestoreUpdate) or log.settings.validation_rounds
     assert upgrade_count > 10
+
+
+@pytest.mark.parametrize(("return_count", "is_restored"), [(20, False), (400, False), (20, True)])
+def test_a_continuous_job_repays_an_absence_from_before_the_upgrade(return_count, is_restored):
+    log = create_continuous_log(4)
+    earlier = version4_ledger.create_ledger(log.settings, log.membership)
+    with pytest.MonkeyPatch.context() as patch:
+
+        def advance_earlier_ledger(_, *arguments):
+            nonlocal earlier
+            earlier, update = transitions.advance_ledger(earlier, *arguments)
+            return Transition(convert_ledger(earlier), update, ())
+
+        patch.setattr("tests.progress.logs.advance_ledger", advance_earlier_ledger)
+        log.append_rounds(50, rate=1.0)
+        log.append_rounds(200, [2], rate=1.0)
+        log.append_rounds(return_count, rate=1.0)
+    log.append_rounds(10, rate=1.0)
+    if is_restored:
+        log.append_amendment("restore", checkpoint_index=256)
+    while log.summarize_weights().missing_workers:
+        log.append_rounds(10, rate=1.0)
+    if return_count > 200:
+        assert log.summarize_weights().has_unverified_weights
+    else:
+        assert log.compute_shares() == pytest.approx([1] * 4, abs=0.02)
 
 
 def test_earlier_logs_convert_to_the_start_checkpoints_of_the_release(workspace, monkeypatch):
