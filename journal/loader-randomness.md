@@ -25,3 +25,6 @@ Resuming an iterator after another has started is now refused.
 A later test of the clients trained 400 data positions on 20 distinct batches. Each seek reset a map-style data set's own generator to the epoch's seed, and
 skipped the earlier indexes without drawing. That generator is now seeded for each batch, or for each seek in a subprocess.
 The test is `test_seek_does_not_repeat_the_draws_of_a_data_set`.
+
+A data set that shuffles a list in place still has another order after a restart. Restoring the list before each epoch would give one that seeds its own shuffle the same order for ever, and with `drop_last` the same omitted rows.
+Repeating the shuffles of all earlier epochs is exact, but each seek would take longer as the job goes on. I built neither. The order stays random, so one epoch repeats some rows and omits others.

@@ -30,6 +30,9 @@ The transfer takes under 1 ms for 10,000 parameters and 0.4 s of processor time 
 Tracing file access would miss `torch.load`, NumPy files and loads at import. The check looks at behavior instead: a table that is indexed by bucket, ignores the seed, and cannot fill a larger
 encoding holds stored values. A fixed seed passes the last test. Stored dense layers, and tables behind a model's own hash, are not detected.
 
+I considered the same test for dense layers, and did not build it. Buckets exist only in this product, so a stored table of them is always wrong. Stored weights of numeric inputs can be right: priors in standard deviations,
+or a network that was trained on this job's own encoding. The values do not say which scale they expect, so a refusal would hit those too. It is an expected failure.
+
 ## Results
 
 Held-out log loss, with 270,000 old and 30,000 new rows of one distribution. The new jobs are simulated.

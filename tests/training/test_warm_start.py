@@ -52,6 +52,13 @@ class Loading(LogisticTrainer):
     def copy_table(self, old, new):
         new[:] = old
 
+class LoadingWeights(LogisticTrainer):
+    def create_parameters(self, seed):
+        parameters = super().create_parameters(seed)
+        old = safetensors.numpy.load_file("old.safetensors")["numeric.weight"]
+        self.layout.split_vector(parameters)["numeric.weight"][:] = old
+        return parameters
+
 class LoadingPrefix(Loading):
     def copy_table(self, old, new):
         new[: len(old)] = old[: len(new)]
@@ -292,6 +299,14 @@ def test_a_column_is_dropped_only_if_it_is_ignored(workspace):
         ("FixedSeed", "Loading", 40),
         ("FixedSeed", "LoadingPrefix", 50),
         ("create_module", "load_old_module", 30),
+        pytest.param(
+            "FixedSeed",
+            "LoadingWeights",
+            50,
+            marks=pytest.mark.xfail(
+                strict=True, raises=pytest.fail.Exception, reason="they have no record of a scale"
+            ),
+        ),
     ],
 )
 def test_a_factory_that_loads_old_tensors_is_refused(

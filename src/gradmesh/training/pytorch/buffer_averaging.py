@@ -3,7 +3,8 @@
 A floating-point buffer's part of the gradient is its change in the round, relative to its
 magnitude. It is therefore exactly zero for a constant buffer, and a variance of 1e10 takes no
 precision from the values that share its exponent. That part is limited, because it counts in the
-clip's norm. The rest, and the change of an integer buffer, is the workers' median.
+clip's norm. The rest, and the change of an integer buffer, is the workers' median. A buffer that
+is too large for that has the rest in the worker's next rounds.
 journal/pytorch-on-trees.md compares the alternatives.
 
 A mean has a late worker's change in the wrong round, or twice. So a loop's workers report the
@@ -56,6 +57,9 @@ class SharedBuffers:
         self._averaged_names = set(self._values)
         # The steps in which a late total can still have an equal write to each.
         self._late_step_counts: dict[str, int] = {}
+        # What the limit has cut from this worker's changes: until the last step, and in its body.
+        self._excesses: dict[str, FloatVector] = {}
+        self._next_excesses: dict[str, FloatVector] = {}
 
     def list_bounded_tables(self) -> list[Tensor]:
         return [table.weight for table in self._bounded_tables]
@@ -78,6 +82,12 @@ class SharedBuffers:
             if buffers[name].numpy(force=True).tobytes() != self._values[name].tobytes()
         }
 
+    def add_excesses(self) -> None:
+        """Let a body continue from the values that this worker's changes have not reached yet."""
+        for name, excess in self._excesses.items():
+            values = torch.as_tensor(self._values[name] - excess)
+            self._flat_module.get_buffers()[name].data.copy_(values)
+
     def restore_values(self, names: Collection[str]) -> None:
         buffers = self._flat_module.get_buffers()
         for name in names:
@@ -99,7 +109,7 @@ class SharedBuffers:
     def encode_changes(self) -> tuple[dict[str, FloatVector], dict[str, list[float]]]:
         """Return each buffer's gradient, and the remainders of the changes."""
         gradients: dict[str, FloatVector] = {}
-        excesses, remainders = {}, {}
+        excesses, remainders, self._next_excesses = {}, {}, {}
         for name, buffer in self._flat_module.get_buffers().items():
             before, after = self._values[name], buffer.numpy(force=True)
             if buffer.is_floating_point():
@@ -109,6 +119,8 @@ class SharedBuffers:
                 gradients[name] = limited / scale
                 if name in self._median_names:
                     excesses[name] = np.where(np.isfinite(change), change - limited, 0)
+                elif (excess := np.where(np.isfinite(change), change - limited, 0)).any():
+                    self._next_excesses[name] = excess
             elif name in self._median_names and not np.array_equal(before, after):
                 remainders[name] = np.subtract(before, after, dtype=np.int64)
         # Workers must agree on the names, whichever of their buffers exceed the limit.
@@ -153,6 +165,9 @@ class SharedBuffers:
                 if name not in agreed_names and np.any(step):
                     self._averaged_names.add(name)
         self._values = results
+        self._excesses = {n: e for n, e in self._next_excesses.items() if n in self._averaged_names}
+        # A step without this worker's body can reuse its last change, which replaces the excess.
+        self._next_excesses = {}
         # The first step has no digests, so it shows no difference between the workers.
         if not is_first_step:
             self._statistic_names |= self._averaged_names
@@ -188,6 +203,7 @@ class SharedBuffers:
             buffers[name].data.copy_(changed.get(name, torch.from_numpy(initial)))
         self._averaged_names = set(content.get("averaged_buffers", self._values))
         self._statistic_names = set(content.get("statistic_buffers", ()))
+        self._excesses, self._next_excesses = {}, {}
         self._late_step_counts = dict(content.get("late_step_counts", ()))
         self.record_values()
 

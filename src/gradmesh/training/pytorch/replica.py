@@ -187,6 +187,7 @@ class Replica:
             self._record_state(self._used)
         for name in values.keys() & buffers.keys():
             buffers[name].copy_(values[name])
+        self._buffers.add_excesses()
         self.program.write_values(settings)
         self.gradient_sum.clear_sum()
 
