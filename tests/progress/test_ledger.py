@@ -1,6 +1,7 @@
 """The ledger's rules, on headers alone."""
 
 import random
+from collections import Counter
 from itertools import pairwise
 
 import numpy as np
@@ -28,6 +29,7 @@ def test_random_absences_lose_no_training_and_add_bounded_rounds(seed):
     log = JobLog(count, rounds, validation_rounds=seed % 3 * 10)
     log.certification_delay = generator.choice([2, 5, 70])
     absent, steps, histories, incomplete_count = set(), [], {0: []}, 0
+    missed_counts = Counter()
     while not (plan := log.plan).is_final:
         assert log.head.index < 3 * rounds + 5000, "the job does not end"
         if generator.random() < 0.1:
@@ -35,6 +37,7 @@ def test_random_absences_lose_no_training_and_add_bounded_rounds(seed):
         validations = {0: Validation(generator.random(), 0.4)} if plan.needs_validation else {}
         update = log.append_round(absent, validations=validations)
         if isinstance(update, StepUpdate):
+            missed_counts.update(absent)
             incomplete_count += bool(absent)
             steps = [*steps, set(range(count)) - absent]
         elif update:
@@ -49,6 +52,9 @@ def test_random_absences_lose_no_training_and_add_bounded_rounds(seed):
         new_indexes = {c.index for c in log.plan.checkpoints} - {c.index for c in plan.checkpoints}
         assert new_indexes <= {log.head.index - 1, log.head.index}
         assert len(log.plan.checkpoints) <= 20
+    is_large = count >= 20 and rounds > 84
+    max_count = max(missed_counts.values(), default=0) if is_large else 2 * incomplete_count
+    assert log.ledger.extension_rounds <= max_count
     assert log.plan.cursors.tolist() == [sum(i in step for step in steps) for i in range(count)]
     weights, shares = log.summarize_weights().applied_weights, log.compute_shares()
     assert all(weights[index] <= shares[index] + 1e-9 for index in range(count))
@@ -72,7 +78,7 @@ def test_later_steps_repay_a_debt_at_once():
     log.append_rounds(60)
     assert not log.plan.weight_factors
     assert not log.finish_job().missing_workers and log.plan.round == 1000
-    assert log.compute_shares() == pytest.approx([1] * 30, abs=3e-3)
+    assert log.compute_shares() == pytest.approx([1] * 30, abs=1e-3)
 
 
 def test_repayments_shift_the_last_steps_less_than_an_outage():
@@ -82,7 +88,7 @@ def test_repayments_shift_the_last_steps_less_than_an_outage():
         log.append_rounds(70, indexes)
     log.append_round()
     while log.plan.needs_gradients:
-        assert max(log.plan.weight_factors.values(), default=1) <= (1 + (log.plan.position < 780))
+        assert max(log.plan.weight_factors.values(), default=1) <= (1 + (log.plan.position < 750))
         log.append_round()
     assert not log.finish_job().missing_workers
 
@@ -94,7 +100,16 @@ def test_after_churn_a_worker_needs_steps_after_a_late_return():
     log.append_rounds(38, [7], has_expired_rows=True)
     log.append_round(has_expired_rows=True)
     assert not log.ledger.is_strict and not log.finish_job().missing_workers
-    assert log.ledger.extension_rounds > 38 and not count_restores(log)
+    assert 38 < log.ledger.extension_rounds <= 250 and not count_restores(log)
+
+
+def test_after_churn_a_late_absence_costs_only_its_length_if_a_restore_is_possible():
+    log = JobLog(30)
+    start_churn(log)
+    log.append_rounds(957)
+    log.append_rounds(38, [7])
+    assert not log.ledger.is_strict and not log.finish_job().missing_workers
+    assert log.ledger.extension_rounds in range(11, 39)
 
 
 def test_a_short_job_keeps_its_goodput_under_churn():
@@ -173,18 +188,17 @@ def create_churn(worker_count, rounds, seed):
     return [np.flatnonzero(row).tolist() for row in is_absent]
 
 
-def find_late_workers(log):
-    """Return those that the last 40 steps or 4 peak rates lack, or the end with 0.15% of all."""
+def find_late_workers(log, peak_rate_count=0):
+    """Return those that the last 40 steps lack, or the last quarter with 0.3% of the job's rate.
+
+    The last steps are more than 40 if they need that to sum to `peak_rate_count`.
+    """
     steps = log.list_steps()
     is_absent = ~np.array([unpack_mask(s.contributors, log.membership.index_count) for s in steps])
     rates = np.array([step.rate for step in steps])
-    missed = (
-        (rates * (rates < (0.4 if log.settings.rounds >= 500 else 0.6)))
-        @ is_absent
-        / (log.settings.rounds / 2)
-    )
-    count = max(40, np.searchsorted(rates[::-1].cumsum(), 4))
-    return set(np.flatnonzero((missed > 0.0015) | is_absent[-count:].any(axis=0)).tolist())
+    missed = (rates * (rates < 0.25)) @ is_absent / (log.settings.rounds / 2)
+    count = max(40, np.searchsorted(rates[::-1].cumsum(), peak_rate_count))
+    return set(np.flatnonzero((missed > 0.003) | is_absent[-count:].any(axis=0)).tolist())
 
 
 @pytest.mark.parametrize("worker_count", [30, 90])
@@ -199,7 +213,7 @@ def test_a_job_keeps_its_shares_and_its_goodput_under_churn(worker_count):
             log.append_round(absences[log.plan.round])
         missing_workers = log.summarize_weights().missing_workers
         debtors = set(np.flatnonzero(log.compute_shares() < 0.98).tolist())
-        assert debtors <= set(missing_workers) <= debtors | find_late_workers(log)
+        assert debtors <= set(missing_workers) <= debtors | find_late_workers(log, 4)
         round_count += log.plan.round
     assert 10 * 1200 / round_count >= 0.95
 
@@ -275,6 +289,7 @@ def test_earlier_churn_does_not_prevent_the_restore_of_a_late_absence():
     log.append_rounds(90, [7])
     assert not log.finish_job().missing_workers
     assert count_restores(log) == 1 and len(log.list_steps()) == 1000
+    assert log.ledger.extension_rounds <= 2 * 90
 
 
 @pytest.mark.parametrize("restore_count", [0, 1])
@@ -306,7 +321,7 @@ def test_an_extension_leaves_rounds_for_a_worker_that_is_still_absent():
     log.append_rounds(5, range(10))
     log.append_rounds(30, range(5, 15), has_expired_rows=True)
     assert [event.event for event in log.events] == ["repeat"]
-    assert not log.finish_job().missing_workers
+    assert not log.finish_job().missing_workers and log.ledger.repair_rounds < 200
 
 
 @pytest.mark.parametrize(("round_count", "expected"), [(500, ()), (840, (8,))])
@@ -363,7 +378,8 @@ def test_a_restore_needs_all_who_have_trained_since_with_their_files(cause):
         log.append_amendment("remove", 2)
     absent = (2,) * (cause == "absence")
     assert log.finish_job(absent).missing_workers == absent
-    assert count_restores(log) == (cause is None) and 200 < log.ledger.extension_rounds <= 420
+    assert count_restores(log) == (cause is None)
+    assert 200 < log.ledger.extension_rounds <= (420 if cause else 201)
 
 
 def test_a_crash_loop_repeats_nothing_until_the_worker_is_stable():

@@ -11,7 +11,9 @@ from gradmesh.training.layout import ParameterLayout, TensorSpec
 from tests.optimizers.steps import create_config
 from tests.progress.logs import JobLog
 from tests.progress.test_deviations import compute_max_deviation
+from tests.progress.test_ledger import create_churn
 from tests.protocol.cluster import apply_fault, create_simulator, run_to_position
+from tests.steering.test_ledger import RATE, create_continuous_log
 
 pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
 
@@ -37,6 +39,34 @@ def test_an_unnamed_worker_has_its_weight_at_a_long_memory_without_a_restore():
     log.append_rounds(570)
     log.append_rounds(18, [5], has_expired_rows=True)
     assert log.finish_job().missing_workers or compute_max_deviation(log, 5) <= 0.02
+
+
+def test_an_absence_before_a_much_lower_rate_is_repaired_or_named_without_a_restore():
+    log = JobLog(4)
+    log.append_rounds(800)
+    log.append_rounds(15, [1], has_expired_rows=True)
+    log.append_amendment("set", overrides={RATE: 0.01})
+    assert log.finish_job().missing_workers or compute_max_deviation(log, 1) < 0.02
+    assert log.plan.round < 2000
+
+
+def test_a_continuous_job_leaves_an_unnamed_worker_no_surplus_at_any_memory():
+    log = create_continuous_log()
+    log.append_rounds(200, rate=1.0)
+    log.append_rounds(100, [1], rate=1.0)
+    while log.summarize_weights().missing_workers:
+        log.append_rounds(20, rate=1.0)
+    assert compute_max_deviation(log, 1) < 0.02
+
+
+def test_a_job_of_400_rounds_keeps_its_goodput_under_churn():
+    round_count = 0
+    for seed in range(5):
+        log, absences = JobLog(30, 400, rate_factors=()), create_churn(30, 400, seed)
+        while log.plan.needs_gradients:
+            log.append_round(absences[log.plan.round])
+        round_count += log.plan.round
+    assert 5 * 400 / round_count >= 0.95
 
 
 def test_a_short_job_repairs_an_absence_without_a_restore():

@@ -90,7 +90,7 @@ def test_a_short_job_repeats_two_separate_absences_without_a_wait(rounds):
     kills = [(rounds // 5, index, 5) for index in (1, 2)]
     kills += [(rounds // 2, index, 4) for index in range(40, 48)]
     assert not run_with_kills(log, kills)
-    assert not log.summarize_weights().missing_workers and log.ledger.extension_rounds <= 14
+    assert not log.summarize_weights().missing_workers and log.ledger.extension_rounds <= 9
 
 
 def test_a_restore_is_postponed_until_a_site_that_has_just_left_returns():

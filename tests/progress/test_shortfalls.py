@@ -147,14 +147,15 @@ def test_a_job_that_is_finished_during_a_repayment_repairs_or_names_the_surplus(
     assert (log.ledger.extension_rounds > 0) == (max_repair_ratio is None)
 
 
+@pytest.mark.parametrize("present_count", [10, 70])
 @pytest.mark.parametrize("max_repair_ratio", [0, None])
-def test_an_added_workers_absence_counts_against_its_own_steps(max_repair_ratio):
+def test_an_added_workers_absence_counts_against_its_own_steps(max_repair_ratio, present_count):
     log = JobLog(30, max_repair_ratio=max_repair_ratio)
     start_churn(log)
     log.append_rounds(700)
     for index in (30, 31):
         log.append_amendment("add", index)
-    log.append_rounds(70)
+    log.append_rounds(present_count)
     log.append_rounds(10, [31])
     weights, shares = log.finish_job().applied_weights, log.compute_shares()
     assert weights[31] <= shares[31] / shares[30] + 1e-9

@@ -30,11 +30,14 @@ def train_private_parameters(absences):
     return 1 + np.square(model - 1), log.summarize_weights().missing_workers
 
 
-@pytest.mark.parametrize(("earlier_count", "start"), [(0, 1040), (3, 1040), (3, 1120)])
-def test_a_regularized_private_parameter_recovers_from_a_late_absence(earlier_count, start):
-    absences = {index: range(100 + index, 104) for index in range(earlier_count)} | {
-        7: range(start, 1150)
-    }
+SEPARATE_ABSENCES = {index: [100 * index] for index in range(3)}
+OVERLAPPING_ABSENCES = {index: range(100 + index, 104) for index in range(3)}
+
+
+@pytest.mark.parametrize("start", [1040, 1120])
+@pytest.mark.parametrize("earlier_absences", [{}, SEPARATE_ABSENCES, OVERLAPPING_ABSENCES])
+def test_a_regularized_private_parameter_recovers_from_a_late_absence(earlier_absences, start):
+    absences = earlier_absences | {7: range(start, 1150)}
     losses, named = train_private_parameters(absences)
     assert np.delete(losses / train_private_parameters({})[0], named).max() < 1.02
 
@@ -51,4 +54,4 @@ def test_seven_faults_do_not_overfit_an_mlp_with_many_keys():
 
 
 def test_churn_does_not_overfit_an_mlp_with_many_keys_and_epochs():
-    assert compute_loss_ratio(7107, "churn") < 1.03
+    assert compute_loss_ratio(7107, "churn") < 1.02

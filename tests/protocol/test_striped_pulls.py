@@ -185,7 +185,7 @@ def test_a_site_that_was_cut_off_soon_sends_one_sum_again():
     assert sum(index // 6 != parent // 6 for index, parent in parents.items()) == 3
 
 
-def test_a_child_that_withholds_its_push_causes_no_long_stall():
+def test_a_child_that_withholds_its_push_ends_no_term():
     def transmit(sender, receiver, is_request, payload):
         packet = decode_packet(bytes(payload))
         if sender == child.index:
@@ -199,6 +199,6 @@ def test_a_child_that_withholds_its_push_causes_no_long_stall():
     nodes = list_nodes(simulator)
     child = next(n for n in nodes if len(n.roles.router.path) == 2 and not n.roles.cosigner)
     simulator.transmit = transmit
-    started_at = simulator.queue.now
-    run_to_position(simulator, 8)
-    assert simulator.queue.now - started_at < 20
+    assert count_rounds(simulator, 12) >= 3
+    run_until(simulator, lambda: find_newest_node(simulator).state.plan.position >= 8, 8)
+    assert find_newest_node(simulator).roles.term == 1
