@@ -21,7 +21,7 @@ The same test found that a SIGTERM there waited for the job's end without a time
 the extension would train a final pruning away. So the state has the values from before the write, and an extension returns to them. A write that a flag then suppresses is assigned or refused, as after a restore.
 A write to `optimizer.state` is not undone.
 
-**Limits.** `sys.exit` outside a `with` block, or an exception that is caught while a variable holds the iterator, counts as a `break`. The comparison then reports a differing result at the other workers.
+**Limits.** `sys.exit` outside a `with` block, or an exception that is caught before `close` in a loop whose iterator it has not released, counts as a `break`. The comparison then reports a differing result at the other workers.
 A first write after the last step only warns. Waiting for that code in every loop would end loops that break at the last round before a repair has extended the job.
 
 **Tests:** `tests/pytorch/test_final_writes.py`.

@@ -5,6 +5,7 @@ import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from itertools import islice
 
 import pytest
 import torch
@@ -79,6 +80,21 @@ while not optimizer.is_finished:
     paths = tmp_path / "kits/worker-0", tmp_path / "state-0"
     subprocess.run([sys.executable, "-c", program, *paths], check=False, capture_output=True)
     assert run_loop(tmp_path, 0) == PLAIN_RESULT
+
+
+def test_a_loop_ends_if_it_calls_step_in_an_exception_handler(provision_kits, tmp_path):
+    provision_kits(tmp_path, 1, "rounds = 5\nlocal_steps = 1\n[network]\nlinger_seconds = 2")
+    model = nn.ParameterList([torch.zeros(1)])
+    paths = tmp_path / "kits/worker-0", tmp_path / "state"
+    with MeshOptimizer(model, torch.optim.SGD(model.parameters(), 1.0), *paths) as optimizer:
+        for _ in islice(optimizer.iterate_batches(DataLoader(range(9))), 20):
+            try:
+                raise MemoryError
+            except MemoryError:
+                model[0].backward()
+                optimizer.step()
+            model[0].data.mul_(0.5)
+    assert optimizer.is_finished and model[0].item() == -(1 - 0.5**5)
 
 
 def test_a_worker_with_an_empty_loader_takes_the_last_write(provision_kits, tmp_path):

@@ -369,8 +369,10 @@ class LoopLearner:
             self._replica.load_state(snapshot)
 
     def _probe_write(self, example: WriteExample) -> LoopCall[None]:
-        self._replica.load_state(replace(self.save_state(), parameters=example.parameters))
         body = Body(example.position, example.step_index, self._local_steps)
+        if not self._is_in_step:
+            yield from self._run_body(body._replace(position=self._position), self._seen_settings)
+        self._replica.load_state(replace(self.save_state(), parameters=example.parameters))
         yield from self._run_body(body, example.settings)
         self._writes.record_probe(example)
 

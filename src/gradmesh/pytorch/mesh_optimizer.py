@@ -286,7 +286,7 @@ class MeshOptimizer:
         if self._final_thread is not threading.current_thread():
             return
         self._worker.finish_loop = None
-        if sys.exception() is self._handled_error:
+        if sys.exception() in (None, self._handled_error):
             self._final_thread = None
             self._start_body(BodyResult(0.0, self.step_index))
 
