@@ -25,6 +25,7 @@ from gradmesh.protocol.reduce.clip_state import (
     advance_clip_state,
     decode_clip_state,
     encode_clip_state,
+    expire_failed_checks,
 )
 from gradmesh.protocol.wire.actions import Log
 from gradmesh.protocol.wire.entries import (
@@ -107,12 +108,14 @@ def advance_job_state(
     if header.plan != (expected := state.plan.create_summary(state.entry.index)):
         raise ValueError(f"entry {header.index} has the signed {header.plan}, expected {expected}")
     events: tuple[Log, ...] = ()
+    clip_state = state.clip_state
     if earlier:
         earlier, update = version4_transitions.advance_ledger(earlier, header, settings, membership)
         ledger = convert_ledger(earlier)
     else:
         ledger, update, events = advance_ledger(state.ledger, header, settings, membership)
-    clip_state = advance_clip_state(state.clip_state, entry)
+        clip_state = expire_failed_checks(clip_state, header.index)
+    clip_state = advance_clip_state(clip_state, entry)
     step_index = state.plan.get_cursor(owner.index)
     item = StoredEntry(entry.signed, entry.byte_count, entry, None, update, step_index)
     return JobState(entry.id, header, ledger, clip_state, earlier), item, events

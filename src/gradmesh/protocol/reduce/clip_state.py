@@ -20,6 +20,8 @@ from gradmesh.protocol.wire.vectors import Calibration
 
 # An aggregator that fails during a check cannot answer it, so one missing answer names nobody.
 _DISPUTED_CHECK_COUNT = 3
+# In entries. The crashes of weeks would otherwise bar most workers, and then name some.
+_CHECK_EXPIRY_INTERVAL = 2**14
 
 
 class ClipSummary(Struct, frozen=True, array_like=True):
@@ -107,6 +109,18 @@ def advance_clip_state(state: ClipState, entry: Entry) -> ClipState:
         summaries=summaries | {item.aggregator: item for item in summary.sums},
         calibration_position=summary.calibration_position,
     )
+
+
+def expire_failed_checks(state: ClipState, entry_index: int) -> ClipState:
+    """Periodically delete those that name nobody, and end their bars.
+
+    All expire together. With an age for each, attackers could keep each other's victims barred.
+    """
+    if entry_index % _CHECK_EXPIRY_INTERVAL:
+        return state
+    checks = {index: state.failed_checks[index] for index in state.list_disputed_workers()}
+    mask = create_mask([*checks, *(signer for items in checks.values() for signer, _ in items)])
+    return replace(state, failed_checks=checks, barred=encode_mask(state.barred_mask & mask))
 
 
 def encode_clip_state(state: ClipState) -> bytes:
