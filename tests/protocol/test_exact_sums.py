@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from safetensors.numpy import load_file
 
 from gradmesh.protocol import Gradient, LearnerState, decode_mask
+from gradmesh.protocol.reduce.contributor import Contributor, Pace
 from gradmesh.provisioning.kit import read_manifest
 from gradmesh.provisioning.provision import provision_job
 from gradmesh.simulation.faults import FaultPlan
@@ -16,6 +17,7 @@ from gradmesh.simulation.scenario import Timing
 from gradmesh.simulation.simulator import Simulator
 from gradmesh.simulation.weight_test import create_topology, create_weight_test
 from tests.protocol.cluster import create_settings, find_newest_node, run_to_position
+from tests.protocol.parents import CONTEXT, create_context
 from tests.workspace import TRAIN
 
 ROUNDS, SLOW_INDEX = 60, 7
@@ -111,3 +113,21 @@ def test_a_worker_whose_gradient_outlasts_its_round_continues_with_the_next_rows
         late_count += decode_mask(round_sum.stale) >> SLOW_INDEX & 1
         repeated_count += round_sum.step_counts.get(SLOW_INDEX) == 0
     assert 0 < 2 * repeated_count <= late_count + 1
+
+
+def test_a_worker_that_is_no_longer_slow_does_not_read_the_rows_of_its_vote_again():
+    """With two minibatches, that total would neither start nor end at the next cursor."""
+    learner, settings = StepCountingLearner(0), replace(CONTEXT.settings, local_steps=2)
+    context = create_context(CONTEXT.roster.membership, settings, len(learner.model))
+    contributor, pace = Contributor(settings, 0, learner, None), Pace(0.6, 0.7)
+    # The cursor, and the duration of the gradient. The second one misses its round.
+    for model_number, (cursor, seconds) in enumerate([(0, 2.0), (2, 0.3), (2, 0.6)]):
+        plan = dataclasses.replace(
+            context.plan, model_number=model_number, cursors=np.array([cursor])
+        )
+        context, now = dataclasses.replace(context, plan=plan), 3.0 * model_number
+        voted = contributor.is_ready(context) and contributor.select_contribution(context)
+        action = contributor.start_gradient(context, pace, now)
+        action.finish(output := action.run(), now + seconds)
+    totals = voted.total, output[0].total
+    assert [(total.step_index, total.next_step_index) for total in totals] == [(2, 3), (3, 5)]

@@ -126,11 +126,11 @@ class Contributor:
         reference = None
         if plan.needs_validation and plan.reference_index is not None:
             reference = self._find_reference(plan.reference_index)
-        step_count, step_index = self._plan_step_count(pace), plan.get_cursor(self._index)
-        # A worker that was still computing at the entry has voted, so the round does not wait.
+        # A worker that was slow or still computing at the entry has voted, so no round waits.
+        has_voted = self._is_slow or self.finished_at > now - pace.delay_seconds
         is_late = usable and usable.total.weight and usable.total.model_number < plan.model_number
-        is_late = is_late and self.finished_at > now - pace.delay_seconds
-        if (self._is_slow or is_late or unapplied) and usable:
+        step_count, step_index = self._plan_step_count(pace), plan.get_cursor(self._index)
+        if (self._is_slow or (has_voted and is_late) or unapplied) and usable:
             # This round will have that total before the new one is complete.
             step_index = usable.total.next_step_index
         self._is_past_cursor = step_index != plan.get_cursor(self._index)
