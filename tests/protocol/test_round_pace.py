@@ -73,3 +73,15 @@ def test_no_step_omits_a_worker_whose_sync_takes_most_of_a_round():
     simulator, index = start_job("leaf")
     slow_disk(simulator, index)
     assert count_rounds(simulator, 15) and not simulator.list_omissions()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its total expires before the next")
+def test_no_step_omits_a_worker_whose_minibatch_takes_most_of_a_liveness_timeout():
+    timing = Timing(round_seconds=0.5, jitter=0.05)
+    scenario = create_weight_test(create_settings(10_000), create_topology([20]), timing=timing)
+    run_to_position(simulator := SlowLinkSimulator(scenario, [3]), 3)
+    simulator.inject_fault(Slow(workers=(3,), speed=0.25 / 1.8))
+    run_to_position(simulator, 15)
+    simulator.omitted_workers.clear()
+    run_to_position(simulator, 30)
+    assert not simulator.list_omissions()
