@@ -33,6 +33,9 @@ The table has the totals in a step whose rows an earlier step has had. Each cell
 | Its syncs take 0.2 s | 0.47 | Not run | 0.34, with 10% longer rounds |
 | Its packets take 1.5 s | 0.76 | Not run | 0.77 |
 
+The rule first applied to a returning worker too, which has no total to vote with. That shortened two absences of `test_restarted_workers_of_a_defended_job_end_with_their_shares`, so the job made no repair, and left a debt of 1.6% where that test allows 0.5%.
+Returns are now as before. The ledger tolerates 2%, so that test passes only while its last absence is long enough for a repair.
+
 **Test.** `test_a_worker_whose_gradient_outlasts_its_round_continues_with_the_next_rows`.
 
 ## What stays open

@@ -126,8 +126,9 @@ class Contributor:
         reference = None
         if plan.needs_validation and plan.reference_index is not None:
             reference = self._find_reference(plan.reference_index)
-        # A worker that was slow or still computing at the entry has voted, so no round waits.
-        has_voted = self._is_slow or self.finished_at > now - pace.delay_seconds
+        # A contributor that was slow or still computing at the entry has voted with a total.
+        was_computing = self.finished_at > now - pace.delay_seconds
+        has_voted = self._is_slow or (was_computing and context.contributor_mask >> self._index & 1)
         is_late = usable and usable.total.weight and usable.total.model_number < plan.model_number
         step_count, step_index = self._plan_step_count(pace), plan.get_cursor(self._index)
         if (self._is_slow or (has_voted and is_late) or unapplied) and usable:
