@@ -43,6 +43,13 @@ def test_a_run_with_a_time_column_does_not_resume_on_edited_files(write_day, col
     assert list_shards() == {0: "shard"}
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it may be a correction")
+def test_a_run_with_a_time_column_does_not_resume_on_a_partly_edited_file(write_day):
+    write_day("a", ROWS, amount=np.where(ROWS < 1000, -1, ROWS % 997 / 100))
+    with pytest.raises(InputError, match="differs"):
+        list_shards()
+
+
 def test_a_run_with_a_time_column_resumes_after_the_changes_of_a_log(write_day):
     changes = [
         lambda: write_day("b", np.arange(3000, 7000)),

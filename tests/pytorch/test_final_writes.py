@@ -159,6 +159,13 @@ def test_a_first_write_after_the_last_step_is_reported(provision_kits, tmp_path)
     assert model[0].item() == -LAST_ROUND / 2
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the job has ended before it")
+def test_a_first_write_after_the_last_step_is_exported(provision_kits, tmp_path):
+    test_a_first_write_after_the_last_step_is_reported(provision_kits, tmp_path)
+    gradmesh.export_model(tmp_path / "state", path := tmp_path / "model.safetensors")
+    assert load_file(path)["0"] == -LAST_ROUND / 2
+
+
 class FinalWriteProgram:
     """Clamps a weight after each step, and doubles `target` after the last one."""
 
