@@ -16,3 +16,5 @@ A copy loses its times, so they count only at an unchanged path. Restoring a bac
 **Limits and cost.** An edit of a minority of a file's rows passes, as a correction. A start reads the first chunk of up to 1,024 files. Runs of earlier releases have no samples.
 
 Tests: `tests/launcher/test_edited_directories.py`.
+
+An independent test of this fix erased a column in a file before the window, and `train` refused to resume. Sampled rows before the present window no longer count.

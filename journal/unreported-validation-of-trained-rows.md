@@ -34,3 +34,5 @@ rows that arrived late for their time leave the validation once rows of that tim
 **Cost.** The samples now have the encoded row and its times, so that pass also encodes each new file.
 
 **Tests.** `tests/data/test_inherited_roles.py`, and in `test_validation_changes.py` the two tests of an edited copy and `test_files_of_one_day_that_expire_one_at_a_time_keep_the_validation`.
+
+An independent test of these fixes provisioned from statistics files of 0.6.0, which have no digest, so an unchanged shard lost its validation with its state. Such a shard now has the earlier rule.

@@ -135,6 +135,16 @@ def test_rows_without_an_identifier_need_their_first_content_without_the_state(
     assert bool(count_validation_rows(add_shard_again(identity, "none"), 3, 0)) == is_known
 
 
+@pytest.mark.parametrize("change", ["none", "rewrite"])
+def test_statistics_of_release_0_6_need_their_sampled_files_without_the_state(
+    provision_job, change
+):
+    kit = provision_job("number")
+    kit = dataclasses.replace(kit, manifest=replace(kit.manifest, content_digests=("",) * 3))
+    change_shard("number", change)
+    assert bool(count_validation_rows(kit, 2, 20)) == (change == "none")
+
+
 def test_large_shard_needs_its_modification_times_without_the_state(provision_job, monkeypatch):
     monkeypatch.setattr(shard_fingerprint, "_MAX_CONTENT_BYTES", 1000)
     kit = provision_job("number")

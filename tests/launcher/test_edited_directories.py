@@ -63,6 +63,15 @@ def test_a_run_with_a_time_column_resumes_after_the_changes_of_a_log(write_day):
         assert list_shards() == {0: "shard"}
 
 
+def test_a_run_resumes_after_an_edit_before_its_window(write_day):
+    gradmesh.change_settings("run", {"data.window": "5d"})
+    write_day("a", ROWS, amount=-ROWS)
+    with pytest.raises(InputError, match="most rows"):
+        list_shards()
+    write_day("b", np.arange(3000, 12_000))
+    assert list_shards() == {0: "shard"}
+
+
 @pytest.mark.parametrize("change", ["label", "size", "removal"])
 def test_a_run_with_a_large_directory_does_not_resume_on_edited_files(
     workspace, monkeypatch, change

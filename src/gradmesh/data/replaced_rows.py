@@ -12,9 +12,11 @@ from gradmesh.data.data_file import DataFile
 from gradmesh.data.encoding import FeatureEncoding
 from gradmesh.data.files import read_chunks
 from gradmesh.data.labels import parse_labels_and_weights, select_columns
+from gradmesh.data.memo import Memo
 from gradmesh.data.reader import list_columns
 from gradmesh.data.row_identity import Hashes
 from gradmesh.data.row_roles import hash_features
+from gradmesh.data.time_window import select_window_rows
 from gradmesh.data.values import parse_row_times
 from gradmesh.errors import InputError
 
@@ -42,7 +44,8 @@ def find_replaced_files(
 ) -> list[str]:
     """Return the names of those that still span the times of most sampled rows, but lack them.
 
-    A rewrite can move rows to another file, so all `files` are read before one counts.
+    A rewrite can move rows to another file, so all `files` are read before one counts. Rows before
+    the window do not count.
     """
     missing, by_name = dict[str, set[int]](), {file.name: file for file in files}
     for name in samples.keys() & by_name.keys():
@@ -57,6 +60,10 @@ def find_replaced_files(
     def list_replaced_names() -> list[str]:
         return sorted(name for name in missing if 2 * len(missing[name]) > len(samples[name]))
 
+    if list_replaced_names():
+        with suppress(InputError):
+            start = select_window_rows(list(by_name.values()), config, Memo()).times.start
+            missing = {n: {k for k in missing[n] if samples[n][k] >= start} for n in missing}
     for file in by_name.values():
         if not (names := list_replaced_names()):
             return []

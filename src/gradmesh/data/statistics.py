@@ -54,7 +54,8 @@ class ShardStatistics(msgspec.Struct, frozen=True, kw_only=True):
         sampled_row_count: If set, `columns` count only this many rows, and the other counts are
             estimates from those.
         label_weights: None without `data.weight_column`, and in files of 0.6.0 and earlier.
-        content_digest: See `compute_content_digest`. Empty if a column identifies the rows.
+        content_digest: See `compute_content_digest`, or "unread" if a column identifies the rows.
+            Files of 0.6.0 and earlier have none.
     """
 
     format_version: EncodingVersion = ENCODING_VERSION
@@ -191,7 +192,9 @@ def compute_statistics(
         sample=sample,
         fingerprint=compute_shard_fingerprint(list(files_with_rows.values())),
         location=locate_shard(path),
-        content_digest="" if is_identified else compute_content_digest(window_rows.list_files()),
+        content_digest="unread"
+        if is_identified
+        else compute_content_digest(window_rows.list_files()),
     )
 
 

@@ -30,7 +30,7 @@ from gradmesh.paths import (
     resolve_directories,
     resolve_path,
 )
-from gradmesh.provisioning.kit import SignedShard, load_kit
+from gradmesh.provisioning.kit import Kit, SignedShard, load_kit
 from gradmesh.provisioning.manifest import Manifest
 from gradmesh.provisioning.shard_identity import is_same_shard, matches_latest_start
 
@@ -84,7 +84,7 @@ def check_run(job_path: Path, document: dict[str, Any], job: Job, run: RunDirect
     differences = differences or [
         *_compare_directories(run, signed_shards, paths),
         *_compare_moved_tables(run, previous, record, without_id),
-        *_compare_row_samples(kit.manifest, previous, job_path.parent, names or {}),
+        *_compare_row_samples(kit, previous, job_path.parent, names or {}),
     ]
     if differences:
         raise InputError(
@@ -226,14 +226,15 @@ def _drop_moved_files(
 
 
 def _compare_row_samples(
-    manifest: Manifest, previous: RunRecord, job_directory: Path, names: dict[int, str]
+    kit: Kit, previous: RunRecord, job_directory: Path, names: dict[int, str]
 ) -> Iterator[str]:
+    config = kit.manifest.job.apply_overrides(kit.create_membership().overrides).data
     for index in sorted(previous.row_samples.keys() & names.keys()):
         samples, files = (
             previous.row_samples[index],
             list_data_files(job_directory / names[index], {}),
         )
-        for name in find_replaced_files(samples, files, manifest.encoding, manifest.job.data):
+        for name in find_replaced_files(samples, files, kit.manifest.encoding, config):
             yield f"most rows of {names[index]}/{name} changed"
 
 

@@ -55,11 +55,12 @@ def has_original_roles(kit: Kit, index: int, sampler: ShardSampler) -> bool:
     identity = manifest.row_identity or RowIdentity()
     if identity.id_column is not None:
         return True
-    if manifest.content_digests:
-        return kit.get_content_digest(index) == compute_content_digest(files)
+    fingerprint = kit.get_signed_shards(with_former_members=True)[index].fingerprint
+    # Statistics of 0.6.0 and earlier have only a fingerprint.
+    if manifest.content_digests and ((digest := kit.get_content_digest(index)) or not fingerprint):
+        return digest == compute_content_digest(files)
     if manifest.row_identity is None or identity.uses_values:
         return identity.uses_values
-    fingerprint = kit.get_signed_shards(with_former_members=True)[index].fingerprint
     return find_digests(sampler.files, fingerprint).issuperset(fingerprint)
 
 
