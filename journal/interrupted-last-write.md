@@ -21,7 +21,11 @@ The same test found that a SIGTERM there waited for the job's end without a time
 the extension would train a final pruning away. So the state has the values from before the write, and an extension returns to them. A write that a flag then suppresses is assigned or refused, as after a restore.
 A write to `optimizer.state` is not undone.
 
-**Limits.** `sys.exit` outside a `with` block, or an exception that is caught before `close` in a loop whose iterator it has not released, counts as a `break`. The comparison then reports a differing result at the other workers.
+**Code after the loop counted as its last write.** A further independent test took its epochs from one iterator with `islice`, and then calibrated each site's bias. `close` ended the open body, so one site's calibration became the job's model.
+Now only a read of `is_finished` or a `break` keeps the writes. After `close`, the exit, or a release of the iterator by another function than the loop's, the worker offers the state of the last step, leaves the module alone, and warns.
+The cost is that a loop which breaks while a variable holds its iterator must read `is_finished` to have its last write exported.
+
+**Limits.** `sys.exit` outside a `with` block, or an exception that is caught before `close` in a loop whose iterator it has not released, counts as such an end. The comparison then reports a differing result at the other workers.
 A first write after the last step only warns. Waiting for that code in every loop would end loops that break at the last round before a repair has extended the job.
 
 **Tests:** `tests/pytorch/test_final_writes.py`.

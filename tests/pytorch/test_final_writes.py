@@ -4,7 +4,7 @@ import subprocess
 import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import closing, suppress
 from itertools import islice
 
 import pytest
@@ -95,6 +95,30 @@ def test_a_loop_ends_if_it_calls_step_in_an_exception_handler(provision_kits, tm
                 optimizer.step()
             model[0].data.mul_(0.5)
     assert optimizer.is_finished and model[0].item() == -(1 - 0.5**5)
+
+
+@pytest.mark.parametrize("ending", ["return", "close", "with"])
+def test_code_after_the_loop_changes_only_its_own_module(provision_kits, tmp_path, caplog, ending):
+    provision_kits(tmp_path, 1, KEYS)
+    model = nn.ParameterList([torch.zeros(1)])
+    paths = tmp_path / "kits/worker-0", tmp_path / "state"
+    optimizer = MeshOptimizer(model, torch.optim.SGD(model.parameters(), 1.0), *paths)
+
+    def train_and_calibrate():
+        batches = optimizer.iterate_batches(DataLoader(range(9)))
+        for _ in islice(batches, LAST_ROUND):
+            model[0].backward()
+            optimizer.step()
+            model[0].detach().clamp_(max=0)
+        model.half()[0].data.add_(7)
+        return None if ending == "return" else batches
+
+    with optimizer if ending == "with" else closing(optimizer):
+        _batches = train_and_calibrate()
+
+    assert model[0].item() == 7 - LAST_ROUND and "lacks the program's writes" in caplog.text
+    assert gradmesh.export_model(paths[1], path := tmp_path / "model.safetensors").is_finished
+    assert load_file(path)["0"] == -LAST_ROUND
 
 
 def test_a_worker_with_an_empty_loader_takes_the_last_write(provision_kits, tmp_path):

@@ -225,7 +225,7 @@ def test_child_that_is_forked_during_a_stop_does_not_keep_the_port(
         assert (optimizer.round, next(iterators.pop()).item()) == (0, 0)
 
 
-@pytest.mark.parametrize("ending", ["is_finished", "break", "close"])
+@pytest.mark.parametrize("ending", ["is_finished", "break", "later_read"])
 def test_a_later_start_has_the_write_after_the_last_step(provision_kits, tmp_path, ending):
     network = "[network]\nliveness_timeout_seconds = 1\nlinger_seconds = 1"
     provision_kits(tmp_path, 1, f"rounds = 5\nlocal_steps = 1\n{network}")
@@ -241,6 +241,7 @@ def test_a_later_start_has_the_write_after_the_last_step(provision_kits, tmp_pat
         if ending == "break":
             del batches
             assert optimizer.applied_weights
+        assert ending != "later_read" or optimizer.is_finished
     later_model, optimizer = start_worker(tmp_path, 0)
     optimizer.close()
     assert model[0].item() == later_model[0].item() == -(1 - 0.5**5)

@@ -10,14 +10,17 @@ edit. So workers also run different numbers of probes: their counters then edit 
 journal/replicated-optimizer.md and journal/undeclared-counters.md have the alternatives.
 """
 
+import logging
 import math
 from collections.abc import Callable, Generator, Iterable
+from contextlib import suppress
 from dataclasses import replace
 from itertools import takewhile
 from typing import NamedTuple, TypeVar
 
 from torch import Tensor
 
+from gradmesh.arrays import FloatVector
 from gradmesh.errors import InputError
 from gradmesh.migration.pytorch_checkpoints import UNIDENTIFIED_CHECKPOINT_MESSAGE
 from gradmesh.migration.pytorch_state import (
@@ -61,6 +64,7 @@ class BodyResult(NamedTuple):
     Attributes:
         reads_round: Whether it has read `round`.
         loops_until_finished: Whether it has read `is_finished`, and so has spare iterations.
+            After the last `step`, whether that read or a `break` has ended the body.
     """
 
     loss: float
@@ -108,8 +112,7 @@ class LoopLearner:
         self._has_loop_state, self._is_first_start = has_loop_state, is_first_start
         self._has_initial_values, self._rank = has_initial_values, rank
         self._error: Exception | None = None
-        self.get_parameters, self.save_state = replica.get_parameters, replica.save_state
-        self.read_exported_model, replica.retains_written_values = replica.read_exported_model, True
+        replica.retains_written_values = True
         # The positions from this process's first round to its highest one, and its latest round.
         self._positions = range(0)
         self._position = 0
@@ -129,8 +132,21 @@ class LoopLearner:
         self._is_in_step = False
         # Whether the module has this loop's writes after the last step, which no step compares.
         self._has_final_writes = False
+        # The job's state, if the program has left the loop without reading `is_finished`.
+        self._detached_state: LearnerState | None = None
         # The loop's edits that the last step has not adopted.
         self._lost_edits: Settings = {}
+
+    def get_parameters(self) -> FloatVector:
+        state = self._detached_state
+        return state.parameters if state else self._replica.get_parameters()
+
+    def read_exported_model(self) -> FloatVector:
+        state = self._detached_state
+        return state.parameters if state else self._replica.read_exported_model()
+
+    def save_state(self) -> LearnerState:
+        return self._detached_state or self._replica.save_state()
 
     def compute_gradient(self, task: GradientTask) -> LoopCall[Gradient]:
         # The core ignores an error of a task with zero labels, and expects the next to repeat it.
@@ -143,6 +159,7 @@ class LoopLearner:
             raise
 
     def _compute_gradient(self, task: GradientTask) -> LoopCall[Gradient]:
+        yield from self._attach_module(task)
         if (task.position, task.step_index) != (self._position, self._step_index):
             # Fewer iterations could change what such a loop does.
             has_effects = self._outcome.edits or self._replica.has_ever_written
@@ -170,6 +187,7 @@ class LoopLearner:
         return replace(gradient, has_expired_rows=prevents_restore)
 
     def apply_step(self, step: Step) -> LoopCall[None]:
+        yield from self._attach_module(step)
         rounds = override_table(self._config, "training", step.overrides).rounds
         is_last = step.position + 1 == rounds
         self._replica.undo_final_writes(step.position)
@@ -194,6 +212,9 @@ class LoopLearner:
             yield from self._run_final_writes(rounds)
 
     def load_state(self, state: LearnerState) -> LoopCall[None]:
+        if self._detached_state:
+            self._detached_state = state
+            return
         if is_converted_state(state) and not self._has_initial_values:
             raise InputError(UNIDENTIFIED_CHECKPOINT_MESSAGE)
         edits, initial, self._step_index = self._schedule.edits, self._schedule.initial, None
@@ -229,7 +250,13 @@ class LoopLearner:
             replica, settings = self._replica, self._schedule.get_settings(position)
             body, earlier_values = Body(position, result.next_step_index, 0), replica.copy_tensors()
             self._writes.copy_parameters()
-            outcome = yield from self._run_body(body, settings)
+            state = replica.save_state()
+            replica.start_body(settings, position)
+            self._is_in_step = False
+            if not (final_result := (yield body)).loops_until_finished:
+                self._detach_module(state)
+                return
+            outcome = self._finish_body(final_result, settings)
             self._writes.record_round(position, outcome.edits, has_written=False)
             self._writes.record_example(position, body.step_index, settings)
             values = self._writes.find_omitted_values(position) if result.reads_round else {}
@@ -239,6 +266,23 @@ class LoopLearner:
                 replica.finish_body()
                 replica.keep_final_writes(earlier_values)
             self._has_final_writes = replica.is_exact
+
+    def _detach_module(self, state: LearnerState) -> None:
+        """The program keeps its module, which may have another type or device by now."""
+        self._detached_state = state
+        with suppress(RuntimeError):
+            if self._replica.has_new_values():
+                logging.getLogger(__name__).warning(
+                    "the job's final model lacks the program's writes after the last step; to "
+                    "include those of the loop, read optimizer.is_finished directly after it"
+                )
+
+    def _attach_module(self, call: GradientTask | Step) -> LoopCall[None]:
+        """An extension waits until the program enters a loop again."""
+        if state := self._detached_state:
+            yield Body(call.position, call.step_index, self._local_steps)
+            self._detached_state = None
+            yield from self.load_state(state)
 
     def _compare_edits(self, settings: Settings, job_edits: Settings, lost_edits: Settings) -> None:
         """Raise InputError if only the loop or only the job has changed an item in this round.
@@ -386,6 +430,9 @@ class LoopLearner:
         self._replica.start_body(settings, body.position, values)
         result = yield body
         self._is_in_step = body.step_count > 0
+        return self._finish_body(result, settings)
+
+    def _finish_body(self, result: BodyResult, settings: Settings) -> _Outcome:
         has_written = self._replica.finish_body()
         self._seen_settings = self._replica.program.current
         edits = compute_difference(settings, self._seen_settings)

@@ -22,7 +22,7 @@ from gradmesh.pytorch.background_worker import BackgroundWorker
 from gradmesh.pytorch.batches import count_epoch_positions, start_epoch
 from gradmesh.pytorch.fingerprint import LAYOUT_FILE_NAME, add_module_layout
 from gradmesh.pytorch.loop_learner import BodyResult, LoopLearner
-from gradmesh.pytorch.unwinding import is_loop_unwinding
+from gradmesh.pytorch.unwinding import find_loop_code, is_loop_unwinding
 from gradmesh.training.pytorch.flat_module import FlatModule, collect_parameters
 from gradmesh.training.pytorch.gradients import find_row_tables
 from gradmesh.training.pytorch.replica import Replica
@@ -247,6 +247,7 @@ class MeshOptimizer:
             for end_index, batch in enumerate(batches, self.step_index + 1):
                 self._batch_end_index = end_index
                 self._iterator_thread = threading.current_thread()
+                loop_code = find_loop_code(inspect.currentframe())
                 try:
                     yield batch
                     if self._iterator_count != iterator_number:
@@ -265,7 +266,8 @@ class MeshOptimizer:
                     self._was_in_last_step = False
                     if self._worker.finish_loop and is_loop_unwinding(inspect.currentframe()):
                         self._worker.finish_loop = None
-                    self._leave_final_body()
+                    is_break = find_loop_code(inspect.currentframe()) is loop_code
+                    self._leave_final_body(keeps_writes=is_break)
                     return
                 if self.is_finished or self.step_index != end_index:
                     break
@@ -278,7 +280,7 @@ class MeshOptimizer:
         self._worker.close()
         self._is_running = False
 
-    def _finish_final_body(self) -> None:
+    def _finish_final_body(self, *, keeps_writes: bool = True) -> None:
         """Wait for the job's end, or for the next round if the job was extended.
 
         After an exception, the module may have only a part of the writes, or temporary values.
@@ -288,11 +290,12 @@ class MeshOptimizer:
         self._worker.finish_loop = None
         if sys.exception() in (None, self._handled_error):
             self._final_thread = None
-            self._start_body(BodyResult(0.0, self.step_index))
+            self._start_body(BodyResult(0.0, self.step_index, loops_until_finished=keeps_writes))
 
-    def _leave_final_body(self) -> None:
+    def _leave_final_body(self, *, keeps_writes: bool = False) -> None:
+        """The code after the loop may have changed the module too, as a calibration does."""
         if self._worker.finish_loop:
-            self._finish_final_body()
+            self._finish_final_body(keeps_writes=keeps_writes)
 
     def _check_step_count(self) -> None:
         """Refuse the end of a loop whose iterations would have sufficed without repeated rounds."""
@@ -357,7 +360,7 @@ class MeshOptimizer:
         self._round, self._is_running = position // self._training.scheduler_rounds, True
         if not body.step_count:
             self._final_thread, self._handled_error = threading.current_thread(), sys.exception()
-            self._worker.finish_loop = self._finish_final_body
+            self._worker.finish_loop = self._leave_final_body
         self._replica.assign_placeholders()
         if self._batch_end_index is not None:
             self._batch_end_index = self.step_index

@@ -1,8 +1,13 @@
-"""Tells a generator's finalizer whether a `break` or an exception has ended the loop over it."""
+"""Tells a generator's finalizer how the loop over it has ended."""
 
 import gc
 import inspect
-from types import FrameType, TracebackType
+from types import CodeType, FrameType, TracebackType
+
+
+def find_loop_code(generator_frame: FrameType | None) -> CodeType | None:
+    """Return the function that resumes or closes the generator. After a `break`, they are equal."""
+    return next((frame.f_code for frame in reversed(_list_callers(generator_frame))), None)
 
 
 def is_loop_unwinding(generator_frame: FrameType | None) -> bool:
@@ -10,10 +15,15 @@ def is_loop_unwinding(generator_frame: FrameType | None) -> bool:
 
     `sys.exception` does not show it. But it has a traceback at the loop's current instruction.
     """
-    frames = [frame] if (frame := generator_frame) else []
-    while frame and frame.f_code.co_flags & inspect.CO_GENERATOR and (frame := frame.f_back):
-        frames.append(frame)
     return any(
         isinstance(item, TracebackType) and item.tb_lasti == item.tb_frame.f_lasti
-        for item in gc.get_referrers(*frames[1:])
+        for item in gc.get_referrers(*_list_callers(generator_frame))
     )
+
+
+def _list_callers(frame: FrameType | None) -> list[FrameType]:
+    """The last one is the first that is no generator."""
+    frames = []
+    while frame and frame.f_code.co_flags & inspect.CO_GENERATOR and (frame := frame.f_back):
+        frames.append(frame)
+    return frames
