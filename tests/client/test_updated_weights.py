@@ -39,17 +39,19 @@ def test_a_running_job_trains_on_the_weight_of_an_updated_shard(workspace):
 
 
 @pytest.mark.parametrize("order", [*permutations(range(3))][::2], ids=str)
-def test_edited_shards_have_the_weights_of_their_rows_after_updates_in_any_order(workspace, order):
+@pytest.mark.parametrize("row_counts", [(2400, 1200, 1800), (6000, 600, 6000)], ids=str)
+def test_each_update_gives_a_shard_its_share_of_the_present_rows(workspace, order, row_counts):
     workspace.create_weight_job([600] * 3, data=ROWS)
     list_shards()
-    row_counts = np.array([2400, 1200, 1800])
     for index, row_count in enumerate(row_counts):
         workspace.write_unit_shard(f"shards/{index}.csv", index, 3, row_count)
-    for index in order:
+    expected = np.array(row_counts) / sum(row_counts)
+    for index in 3 * order:
         gradmesh.update_member("run", index, data_path=f"shards/{index}.csv")
-    membership = load_kit(Path("run/kits")).create_membership()
-    weights = np.array([membership.objective_weights[index] for index in range(3)])
-    np.testing.assert_allclose(weights / weights.sum(), row_counts / row_counts.sum())
+        membership = load_kit(Path("run/kits")).create_membership()
+        weights = np.array([membership.objective_weights[index] for index in range(3)])
+        assert weights[index] / weights.sum() == pytest.approx(expected[index], rel=0.01)
+    np.testing.assert_allclose(weights / weights.sum(), expected, rtol=0.02)
     assert set(membership.copy_version(0).objective_weights.values()) == {1}
 
 

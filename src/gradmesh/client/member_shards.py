@@ -190,31 +190,14 @@ def scale_row_count(
         return max(1, round(shard.row_count / float(growth)))
     if predecessor is not None and (row_count := _get_signed_row_count(cluster, predecessor)):
         return row_count
-    _warn_of_unknown_growth(shard)
+    if others:
+        _logger.warning(
+            "no member has reported its rows, so the weight of %s is relative to the shards as "
+            "they were signed. If they have grown, run `gradmesh members update` for this worker "
+            "while they run",
+            shard.path,
+        )
     return shard.row_count
-
-
-def scale_updated_row_count(
-    cluster: Cluster, shard: ShardStatistics, others: Mapping[int, PresentShard]
-) -> int:
-    """As `scale_row_count`, but a row gets the weight that it has in the least changed shard.
-
-    The others may await their own update. The weights then agree after the last one, in any order.
-    """
-    ratios = _compute_growth_ratios(cluster, others).values()
-    if others and not ratios:
-        _warn_of_unknown_growth(shard)
-    growth = min(ratios, key=lambda ratio: max(ratio, 1 / ratio), default=1.0)
-    return max(1, round(shard.row_count / growth))
-
-
-def _warn_of_unknown_growth(shard: ShardStatistics) -> None:
-    _logger.warning(
-        "no member has reported its rows, so the weight of %s is relative to the shards as "
-        "they were signed. If they have grown, run `gradmesh members update` for this worker "
-        "while they run",
-        shard.path,
-    )
 
 
 def _get_signed_row_count(cluster: Cluster, index: int) -> int:
@@ -233,7 +216,7 @@ def _compute_growth_ratios(
         if (signed_count := _get_signed_row_count(cluster, index))
         and (row_count := _count_present_rows(cluster, shard))
     }
-    # Reports are not signed, so the extreme ones count as the nearest that must be true.
+    # An attacker can report any count, so the extreme ones count as the nearest true one.
     ordered, false_count = sorted(ratios.values()), cluster.count_false_answers(len(ratios))
     return {
         index: min(max(ratio, ordered[false_count]), ordered[-1 - false_count])

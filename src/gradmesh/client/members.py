@@ -27,7 +27,6 @@ from gradmesh.client.member_shards import (
     describe_shard,
     find_predecessor,
     scale_row_count,
-    scale_updated_row_count,
 )
 from gradmesh.client.present_shards import PresentShard, describe_present_shards, fetch_fingerprints
 from gradmesh.client.removals import list_members_with_rows, plan_removal
@@ -293,7 +292,7 @@ def _sign_update(
     if manifest.job.data.weighting == "rows":
         indexes = cluster.membership.members.keys() - {member.index}
         others = describe_present_shards(cluster, indexes)
-        row_count = scale_updated_row_count(cluster, shard, others)
+        row_count = scale_row_count(cluster, shard, others, None)
         check_objective_weight(cluster, shard, row_count)
         new_weight = manifest.compute_objective_weight(row_count)
     weight = new_weight or cluster.membership.objective_weights[member.index]
