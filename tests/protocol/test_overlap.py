@@ -19,9 +19,11 @@ from tests.protocol.cluster import (
     count_rounds,
     create_settings,
     create_simulator,
+    get_final_state,
     run_simulator,
     run_to_position,
 )
+from tests.protocol.slow_jobs import create_kill, create_training, get_model
 
 ROUNDS, WORKER_COUNT = 60, 4
 
@@ -112,3 +114,11 @@ def test_only_a_round_that_accepts_late_totals_repeats_one(max_age, expected):
     )
     assert plan.accepts_total(0, Total(8, 4, 6, 1.0, 0, 0.0))
     assert plan.accepts_total(0, Total(8, 2, 4, 1.0, 0, 0.0)) == expected
+
+
+def test_a_restore_gives_the_fault_free_model():
+    kills = [create_kill(1, 0.5, 0.55), create_kill(2, 0.8, 0.95)]
+    options = {"settings": create_overlap_settings(), "training": create_training(150, "adam")}
+    expected, simulator = (run_simulator("flat", faults=item, **options) for item in ([], kills))
+    np.testing.assert_allclose(get_model(simulator), get_model(expected), rtol=1e-6)
+    assert 0 < get_final_state(simulator).ledger.extension_rounds < 150

@@ -18,7 +18,6 @@ from tests.verification.stored_cases import check_stored_case, list_case_names
 
 OPEN_CASES = {
     "recovery-9600194": "a short job that cannot restore names returned workers",
-    "9720053": "a restore changes the phase of a model that oscillates with overlap",
 }
 
 

@@ -220,13 +220,16 @@ def assert_iteration(state, next_state, pull_matrix, push_matrix, step_size):
     )
 
 
-def assert_push_pull(recording, steps):
+def assert_push_pull(recording, steps, has_overlap=False):
     gradients, previous_votes = recording.measure_gradients(steps[0][1]), ()
     state = np.zeros_like(IDENTITY), gradients, gradients
     root_models, total_counts = [state[0][0]], []
     for (entry_id, votes, step_count), (_, next_votes, _) in pairwise([*steps, steps[-1]]):
         if step_count < len(total_counts):
-            assert total_counts[step_count] < WORKER_COUNT, "a restore discards a complete step"
+            # With overlap, it returns to the step without overlap before the incomplete one.
+            first_counts = total_counts[step_count:] if has_overlap else [total_counts[step_count]]
+            assert min(first_counts) < WORKER_COUNT, "a restore discards a complete step"
+            assert not (has_overlap and step_count % 32)
             del root_models[step_count + 1 :], total_counts[step_count:]
             state = np.tile(root_models[-1], (WORKER_COUNT, 1)), *state[1:]
         (models, _, gradients), balances = state, recording.measure_balances(votes)
@@ -247,7 +250,7 @@ def assert_push_pull(recording, steps):
 @pytest.mark.parametrize("is_large", [False, True])
 def test_run_is_push_pull_gradient_tracking(is_large):
     recording, steps = record_run(is_large)
-    assert_push_pull(recording, steps)
+    assert_push_pull(recording, steps, has_overlap=is_large)
     assert len(steps) >= ROUNDS and len({votes[0][0] for _, votes, _ in steps}) == 5
     assert any(len(votes) < WORKER_COUNT for _, votes, _ in steps)
     for (index, total), gradient in recording.totals.items():

@@ -27,6 +27,9 @@ from gradmesh.protocol.wire.vectors import STRIPE_BYTES
 _MAX_DEPARTURE_CHECKPOINTS = 4
 # While the contributors stay the same, the need for a repair changes slowly.
 _REVIEW_INTERVAL_ROUNDS = 16
+# A small job with overlap has a step without it at this interval, and checkpoints only there.
+# No checkpoint has the previous model, so the restore of any other one is not exact.
+_SYNCHRONOUS_INTERVAL_STEPS = 32
 
 
 class Transition(NamedTuple):
@@ -44,6 +47,10 @@ def advance_ledger(
     if header.round_sum and not ledger.has_result:
         builder.apply_sum(header.round_sum)
     return builder.create_transition()
+
+
+def _is_aligned(model: ModelProgress) -> bool:
+    return model.step_count % _SYNCHRONOUS_INTERVAL_STEPS == 0
 
 
 class _TransitionBuilder:
@@ -206,12 +213,20 @@ class _TransitionBuilder:
             max_age = self._has_slow_worker * max_age // 2
         # As in a new job, the first step has no overlap, so a restore of the start is exact.
         may_overlap = ledger.model.step_count > 0 and not ledger.needs_validation
+        may_overlap &= not (self._aligns_checkpoints() and _is_aligned(ledger.model))
         ledger.has_overlap = settings.tracking.overlap and may_overlap
         ledger.max_total_age = (0 if is_synchronous else max_age) + ledger.has_overlap
         ledger.weight_factors = self._plan_weight_factors()
         ledger.worker_bytes = workers.tobytes()
         self._plan_checkpoints()
         return Transition(ledger, self._update, tuple(self._events))
+
+    def _aligns_checkpoints(self) -> bool:
+        """A large job is not reproducible anyway, and a continuous one makes no repair."""
+        settings = self._settings
+        return (
+            settings.tracking.overlap and not settings.is_continuous and is_small_job(self._workers)
+        )
 
     def _plan_weight_factors(self) -> dict[int, float]:
         ledger, settings, workers = self._ledger, self._settings, self._workers
@@ -323,17 +338,33 @@ class _TransitionBuilder:
         planner = self._create_planner(self._workers["is_member"])
         needed = planner.select_restore_points(points, self._workers["is_expected"])
         step_counts = {item.model.step_count for item in needed}
-        step_counts.update((model.step_count - absent_counts[is_absent]).tolist())
+        for start in set((model.step_count - absent_counts[is_absent]).tolist()):
+            earlier = [item.model.step_count for item in points if item.model.step_count <= start]
+            step_counts.update(earlier[-1:] if self._aligns_checkpoints() else [start])
         points = [item for item in points if item.model.step_count in step_counts]
         indexes = [item.index for item in points]
         is_due = bool(is_departing.any())
         if points:
             is_new = points[-1].model.step_count < model.step_count
             is_due = is_new and bool((planner.is_claimant & is_departing).any())
-        if is_due and ledger.departure_count < _MAX_DEPARTURE_CHECKPOINTS:
+        if is_due and (aligned_index := self._find_aligned_checkpoint()) is not None:
+            indexes = sorted({*indexes[:1], *indexes[-1:], aligned_index})
+            self._has_new_snapshots = True
+        elif is_due and ledger.departure_count < _MAX_DEPARTURE_CHECKPOINTS:
             ledger.departure_count += 1
             indexes = [*indexes[:1], *indexes[1:][-1:], self._plan_parent_checkpoint()]
         ledger.restore_indexes = tuple(indexes)
+
+    def _find_aligned_checkpoint(self) -> int | None:
+        """Return None until a periodic checkpoint is aligned, as in a job that was large."""
+        ledger, snapshots = self._ledger, self._snapshots
+        if not (self._aligns_checkpoints() and _is_aligned(snapshots[ledger.periodic_index].model)):
+            return None
+        items = (item for item in snapshots.values() if item.index >= ledger.min_restore_index)
+        indexes = (
+            item.index for item in items if _is_aligned(item.model) and not item.is_discarded
+        )
+        return max(indexes, default=None)
 
     def _plan_parent_checkpoint(self) -> int:
         index, self._has_new_snapshots = self._index - 1, True
@@ -439,6 +470,8 @@ class _TransitionBuilder:
             is_due = retention.is_checkpoint_due(
                 snapshots, ledger.periodic_index, ledger.stripe_count
             )
+            if is_due and self._aligns_checkpoints():
+                is_due = _is_aligned(ledger.model)
         if is_due:
             snapshots[self._index] = Snapshot(self._index, ledger.round, ledger.model)
             allowed_count = retention.count_allowed_checkpoints(snapshots, ledger.stripe_count)

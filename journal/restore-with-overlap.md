@@ -1,0 +1,26 @@
+# A restore with overlap was not exact
+
+**Found by** the fuzzer, in seeds 9720053 and 9340366.
+
+**How it showed.** All workers had equal weights, but a model that still oscillated ended up to 28% from the fault-free one. A job that converges slowly differed by 3e-5.
+
+**Cause.** With overlap, a step uses the gradients of the previous model. No checkpoint has that model, so the first step after a restore used fresh ones, and shifted the oscillation.
+
+**Fix.** In a fixed job of under 20 workers, every 32nd step has no overlap, also without a fault. Periodic checkpoints wait for such a step, and a repair restores the latest of them before the absence.
+
+**Cost.** One step in 32 does not overlap. A restore also repeats the complete steps since that checkpoint, which is up to about 96 for a small model. The log between two checkpoints has up to 31 more entries.
+So `test_push_pull.py` no longer requires that the first discarded step of such a job is incomplete, but that one of them is, and that the restore is aligned.
+
+## Options that I only reasoned about
+
+| Option | Why not |
+|---|---|
+| Keep the previous model in each checkpoint | A copy of the model in every step, and a learner that computes a gradient at another model |
+| Restore the checkpoint before, compute there, and then load the right one | A departure is known one entry too late to plan that checkpoint |
+| A checkpoint at every aligned step | A sparse model's checkpoint is far larger than 32 entries |
+
+## What stays inexact
+
+A job of 20 or more workers is not reproducible anyway, and keeps its full overlap. A restart of all workers loses their totals of the previous model too, without any restore. Seed 9340161, with 36 workers and only lost messages, ends at another phase of its oscillation for such a reason, or for its late totals.
+
+**Test.** `test_a_restore_gives_the_fault_free_model` in `tests/protocol/test_overlap.py`, and the stored case 9720053.
