@@ -8,7 +8,10 @@ The job took 3,000 rounds, and the worker's weight was 2.8% off, unnamed.
 **Cause.** No restore crossed a `set`, because it would have repeated the earlier steps at the new rate. That left repayment and extension, and both need a hundred steps for each missed one at that rate.
 
 **Fix.** The ledger keeps the rate before each such `set`, and a repeated step has its former rate. So the restore is exact, and may cross it.
-`Ledger.overrides`, and so `status`, keep the operator's value. A further `set` and the operator's own `restore` end the former rates at once.
+`Ledger.overrides`, and so `status`, keep the operator's value. Only the operator's own `restore` ends the former rates at once.
+
+At first, any further `set` or `members update` did so too. An independent test on real processes ran one during the repetition, and the job lost 73% of its training, with a passed audit.
+Now each repair's restore records the rates of the steps that it discards, and a new rate waits for their end.
 
 A large job may have chosen a repayment just before the `set`, and dropped its restore point. After a lower rate it takes that from the retained checkpoints again, for each worker whose forecast exceeds 2% at any memory.
 

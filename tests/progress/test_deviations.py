@@ -69,15 +69,27 @@ def test_an_absence_before_a_lower_rate_is_repaired(worker_count, start, length,
     assert min(rates[:position]) > rate >= max(rates[position + 1 :])
 
 
+def test_a_rate_that_is_set_during_a_repetition_applies_after_it():
+    log = JobLog(4, 200)
+    log.append_rounds(20)
+    log.append_rounds(100, [1])
+    log.append_rounds(10)
+    log.append_amendment("set", overrides={RATE: 0.01})
+    log.finish_job()
+    assert [step.rate > 0.01 for step in log.list_steps()] == [True] * 120 + [False] * 80
+
+
 @pytest.mark.parametrize(
     ("action", "fields", "expected"),
     [
-        ("set", {"overrides": {RATE: 0.3}}, [0.3] * 85),
+        ("set", {"overrides": {RATE: 0.3}}, [None] * 5 + [0.5] * 20 + [0.3] * 60),
+        ("set", {"overrides": {"training.local_steps": 3}}, [None] * 5 + [0.5] * 20 + [0.1] * 60),
+        ("update", {}, [None] * 5 + [0.5] * 20 + [0.1] * 60),
         ("restore", {"checkpoint_index": 100}, [0.1] * 100),
         ("allow", {}, [None] * 5 + [0.5] * 20 + [0.1] * 60),
     ],
 )
-def test_the_operator_changes_the_rate_of_repeated_steps_at_once(action, fields, expected):
+def test_only_the_operators_restore_changes_the_rate_of_repeated_steps(action, fields, expected):
     log = JobLog(4, 200)
     log.append_rounds(100)
     for rate in (0.5, 0.1):

@@ -24,7 +24,7 @@ RATE_KEY = "training.learning_rate"
 
 
 class EarlierRate(Struct, frozen=True):
-    """The learning rate until a `set`, and the model's progress at that `set`.
+    """The learning rate until a `set` or a restore, and the model's progress then.
 
     `overrides` has `RATE_KEY`, or is empty for the rate of the job file.
     """
@@ -34,7 +34,7 @@ class EarlierRate(Struct, frozen=True):
     max_position: int
 
     def applies_to(self, model: ModelProgress) -> bool:
-        """A restore that discards an extension reaches the `set` in fewer steps."""
+        """A restore that discards an extension reaches that position in fewer steps."""
         return model.step_count < self.step_count and model.max_position <= self.max_position
 
 
@@ -68,7 +68,8 @@ class Ledger(Struct, kw_only=True, dict=True):
         has_result: Whether the model is final, certified or not.
         has_unverified_weights: Whether the log starts after steps whose contributors are unknown.
         overrides: Those of the amendments, and the rounds after a "finish". No restore undoes them.
-        earlier_rates: One for each `set` of the learning rate that a repair may cross.
+        earlier_rates: One for each repair's restore, and each `set` of the learning rate that one
+            may cross. A new rate applies only after the steps that a repair has discarded.
     """
 
     model: ModelProgress

@@ -38,11 +38,12 @@ def keeps_steps_repeatable(amendment: Amendment) -> bool:
 
 
 def record_earlier_rate(ledger: Ledger) -> tuple[EarlierRate, ...]:
-    """Return `Ledger.earlier_rates` for a new rate that applies from the next step on."""
-    model, overrides = ledger.model, ledger.step_overrides
-    overrides = {key: value for key, value in overrides.items() if key == RATE_KEY}
-    passed = (item for item in ledger.earlier_rates if not item.applies_to(model))
-    return *passed, EarlierRate(overrides, model.step_count, model.max_position)
+    """Return `Ledger.earlier_rates` with the rates of all steps so far, also of discarded ones."""
+    model = ledger.model
+    if any(item.applies_to(model) for item in ledger.earlier_rates):
+        return ledger.earlier_rates
+    overrides = {key: value for key, value in ledger.overrides.items() if key == RATE_KEY}
+    return *ledger.earlier_rates, EarlierRate(overrides, model.step_count, model.max_position)
 
 
 def is_job_over(ledger: Ledger, membership: Membership) -> bool:
@@ -82,9 +83,6 @@ def record_continuous_step(
     accounts["present_seconds"] += round_sum.delay_seconds + round_sum.compute_seconds
     accounts["present_seconds"] *= ~parts.is_absent
     accounts["deviations"][accounts["present_seconds"] >= settings.window_seconds] = 0
-    if not previous.memory_shares:
-        # The rules of version 4 counted such a job's debts in another unit.
-        accounts["deviations"] = parts.is_absent[:, None] * (model.share - previous.share)
     accounts["debt"] = accounts["deviations"][:, -1]
     accounts["missed_rate"] = accounts["initial_share"] = 0
     # Long memories count too. One worker's surplus takes only a part as much from each other one.

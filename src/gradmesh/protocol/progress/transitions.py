@@ -93,7 +93,6 @@ class _TransitionBuilder:
             self._invalidate_totals()
         if not steering.keeps_steps_repeatable(amendment):
             self._prevent_restores()
-            ledger.earlier_rates = ()
         if amendment.action != "restore":
             return
         snapshot = self._snapshots.get(amendment.checkpoint_index)
@@ -115,7 +114,9 @@ class _TransitionBuilder:
 
     def _prevent_restores(self) -> None:
         """No repair will discard the steps so far."""
-        self._ledger.restore_indexes, self._ledger.min_restore_index = (), self._index
+        ledger, rates = self._ledger, self._ledger.earlier_rates
+        ledger.restore_indexes, ledger.min_restore_index = (), self._index
+        ledger.earlier_rates = tuple(item for item in rates if item.applies_to(ledger.model))
 
     def _change_settings(self, amendment: Amendment) -> None:
         ledger, previous, overrides = self._ledger, self._settings, self._ledger.overrides
@@ -130,7 +131,7 @@ class _TransitionBuilder:
             indexes = planner.find_lost_restore_points(self._snapshots.values())
             ledger.restore_indexes = tuple(sorted(indexes.union(ledger.restore_indexes)))
         if ledger.has_result and self._settings.rounds > previous.rounds:
-            ledger.has_result = False
+            ledger.has_result, ledger.earlier_rates = False, ()
             if previous.validation_rounds:
                 ledger.model = stopping.replace_best_versions(
                     ledger.model, (ledger.periodic_index,)
@@ -288,6 +289,7 @@ class _TransitionBuilder:
         if snapshot:
             # Otherwise the job takes no step until the checkpoint is certified.
             if snapshot.certified:
+                ledger.earlier_rates = steering.record_earlier_rate(ledger)
                 ledger.repair_rounds += self._restore_snapshot(snapshot, reason)
             return True
         if count:

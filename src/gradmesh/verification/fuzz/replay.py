@@ -30,8 +30,6 @@ from gradmesh.verification.history.formats import EntryId, Header, Vector, decod
 from gradmesh.verification.history.recorder import Recorder
 
 _RATE_KEY = "training.learning_rate"
-# A repair repeats no step across other amendments than these, and changes of the rate or network.
-_REPEATABLE_ACTIONS = ("add", "remove", "revoke", "allow", "waive", "set")
 
 
 @dataclass(slots=True)
@@ -57,28 +55,32 @@ class LogArchive:
         states, model = [learner.save_state()], learner.get_parameters()
         yield lineage[-1][0].parent, _encode_state(states[0])
         overrides, max_positions, step_counts = Overrides(), [0], [0]
-        # The step count and the highest position at each change of the rate, and the former values.
+        # The step count and the highest position before each change or repair, and the values then.
         changes: list[tuple[int, int, Overrides]] = []
 
-        def find_overrides() -> Overrides:
-            for step_count, position, former in changes:
-                if step_counts[-1] < step_count and max_positions[-1] <= position:
-                    others = {key: value for key, value in overrides.items() if key != _RATE_KEY}
-                    return others | {key: former[key] for key in former.keys() & {_RATE_KEY}}
-            return overrides
+        def find_former_overrides() -> Overrides | None:
+            count, position = step_counts[-1], max_positions[-1]
+            return next((c[2] for c in changes if count < c[0] and position <= c[1]), None)
+
+        def record_change() -> None:
+            if find_former_overrides() is None:
+                changes.append((step_counts[-1], max_positions[-1], overrides))
 
         for (header, vector), (child, _) in pairwise(reversed(lineage)):
             first, last = (term // TERMS_PER_VERSION for term in (header.parent[0], header.term))
             for amendment in amendments[first:last]:
-                step_count, position, former = step_counts[-1], max_positions[-1], find_overrides()
-                keys = {key for key in amendment.overrides if not key.startswith("network.")}
-                if keys - {_RATE_KEY} or amendment.action not in _REPEATABLE_ACTIONS:
-                    changes = []
-                elif keys:
-                    changes = [c for c in changes if c[0] <= step_count or c[1] < position]
-                    changes.append((step_count, position, former))
-                overrides = _apply_amendment(overrides, amendment, position, settings)
-            step_overrides = find_overrides()
+                if _RATE_KEY in amendment.overrides:
+                    record_change()
+                overrides = _apply_amendment(overrides, amendment, max_positions[-1], settings)
+            if header.plan.has_result and not child.plan.has_result:
+                changes.clear()
+            is_selection = child.plan.position == overrides.get(ROUNDS_KEY, settings.rounds)
+            if child.plan.restored_index is not None and not is_selection:
+                record_change()
+            step_overrides = overrides
+            if (former := find_former_overrides()) is not None:
+                step_overrides = {k: v for k, v in overrides.items() if k != _RATE_KEY}
+                step_overrides |= {k: v for k, v in former.items() if k == _RATE_KEY}
             source = -1 if child.plan.restored_index is None else child.plan.restored_index
             max_positions.append(max(max_positions[source], child.plan.position))
             step_counts.append(step_counts[source] + (child.plan.round > header.plan.round))
