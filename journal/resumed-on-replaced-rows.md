@@ -18,3 +18,4 @@ A copy loses its times, so they count only at an unchanged path. Restoring a bac
 Tests: `tests/launcher/test_edited_directories.py`.
 
 An independent test of this fix erased a column in a file before the window, and `train` refused to resume. Sampled rows before the present window no longer count.
+It also reversed the one early label of a file within `label_delay`. Only rows whose labels are due are sampled now, and only from a file that has 16.

@@ -45,13 +45,14 @@ def test_a_run_with_a_time_column_does_not_resume_on_edited_files(write_day, col
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it may be a correction")
 def test_a_run_with_a_time_column_does_not_resume_on_a_partly_edited_file(write_day):
-    write_day("a", ROWS, amount=np.where(ROWS < 1000, -1, ROWS % 997 / 100))
+    write_day("a", ROWS, amount=np.where(ROWS < 500, -1, ROWS % 997 / 100))
     with pytest.raises(InputError, match="differs"):
         list_shards()
 
 
 def test_a_run_with_a_time_column_resumes_after_the_changes_of_a_log(write_day):
     changes = [
+        lambda: write_day("b", ROWS + 3000, label=1 - ROWS % 2),
         lambda: write_day("b", np.arange(3000, 7000)),
         lambda: write_day("a", ROWS[::-1], label=(ROWS[::-1] % 2) | (ROWS % 10 == 0)),
         lambda: (write_day("a", ROWS[ROWS % 7 == 0]), write_day("c", ROWS[ROWS % 7 > 0])),

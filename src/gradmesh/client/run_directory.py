@@ -70,7 +70,7 @@ class RunRecord(Struct, frozen=True, kw_only=True):
     """The job file and data of a run. Paths are relative to `job_directory` where possible.
 
     Attributes:
-        row_samples: The results of `sample_labelled_rows`, by worker index and file name.
+        row_samples: The results of `sample_due_rows`, by worker index.
     """
 
     format_version: Literal[1] = 1

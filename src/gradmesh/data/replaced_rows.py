@@ -1,8 +1,9 @@
 """Tells a file whose rows were replaced from one that has late labels, or new or expired rows."""
 
 import math
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
+from itertools import islice
 
 import numpy as np
 from numpy.typing import NDArray
@@ -26,14 +27,22 @@ TimedRows = dict[int, float]
 _SAMPLE_ROW_COUNT = 16
 
 
-def sample_labelled_rows(
-    file: DataFile, encoding: FeatureEncoding, config: DataConfig
-) -> TimedRows:
-    """Read only the first chunk. `config` must have a time column."""
-    for hashes, times in _hash_labelled_rows(file, encoding, config):
-        step = len(hashes) // _SAMPLE_ROW_COUNT + 1
-        return dict(zip(hashes[::step].tolist(), times[::step].tolist(), strict=True))
-    return {}
+def sample_due_rows(
+    files: Sequence[DataFile], file_count: int, encoding: FeatureEncoding, config: DataConfig
+) -> dict[str, TimedRows]:
+    """Sample the first chunk of the last `file_count` files that have rows with final labels."""
+    samples, stop = {}, math.inf
+    if config.label_delay:
+        window_rows = select_window_rows(files, config, Memo())
+        files, stop = window_rows.list_files(), window_rows.times.stop
+    for file in files[-file_count:]:
+        for hashes, times in islice(_hash_labelled_rows(file, encoding, config), 1):
+            indexes = np.flatnonzero(times < stop)
+            # A few corrected labels would be most of a smaller sample.
+            if step := len(indexes) // _SAMPLE_ROW_COUNT:
+                indexes = indexes[::step][:_SAMPLE_ROW_COUNT]
+                samples[file.name] = {int(hashes[index]): float(times[index]) for index in indexes}
+    return samples
 
 
 def find_replaced_files(

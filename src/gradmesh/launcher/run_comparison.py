@@ -15,7 +15,7 @@ from gradmesh.client.run_directory import (
     fingerprint_file,
     get_relative_name,
 )
-from gradmesh.data.replaced_rows import TimedRows, find_replaced_files, sample_labelled_rows
+from gradmesh.data.replaced_rows import TimedRows, find_replaced_files, sample_due_rows
 from gradmesh.data.shard_fingerprint import FileDigest, find_digests
 from gradmesh.data.shards import find_shards, list_data_files, list_files
 from gradmesh.data.tables.snapshot import find_table
@@ -43,10 +43,7 @@ def sample_shards(manifest: Manifest, shards: list[Path]) -> dict[int, dict[str,
     """Return `RunRecord.row_samples`, from each directory's last files."""
     config, count = manifest.job.data, -(-_SAMPLED_FILE_COUNT // len(shards))
     return {
-        index: {
-            file.name: sample_labelled_rows(file, manifest.encoding, config)
-            for file in list_data_files(shard)[-count:]
-        }
+        index: sample_due_rows(list_data_files(shard), count, manifest.encoding, config)
         for index, shard in enumerate(shards)
         if config.time_column and is_directory(shard)
     }
