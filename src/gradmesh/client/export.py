@@ -183,8 +183,9 @@ def _export_deployment(
         raise InputError("--worker needs a run; remove it, because a kit gives the certified model")
     cluster, manifest = update_membership(cluster), cluster.kit.manifest
     allow_factory_import(manifest.job.model.factory, Path.cwd())
-    # No checkpoint shows these violations.
-    if violations := list_disagreements(cluster, cluster.query_members().answers):
+    # No checkpoint shows these violations. A worker that is cut off may lack any change.
+    answers = [a for a in cluster.query_members().answers if a.status.term.wait_reason != "quorum"]
+    if violations := list_disagreements(cluster, answers):
         raise GradmeshError(f"{output_path} was not written: {'; '.join(violations)}")
     checkpoint, view = download_checkpoint(cluster)
     if view.round is None or view.term.wait_reason == "quorum":

@@ -1,12 +1,14 @@
 """Reads workers' state directories without a lock. A corrupt log counts as an empty one."""
 
 from collections.abc import Callable, Iterable, Iterator
+from contextlib import suppress
 from pathlib import Path
 from typing import TypeVar
 
 from gradmesh.audit.authenticity import StateVerifier
 from gradmesh.audit.replay import select_newest_state
 from gradmesh.client.run_directory import RunDirectory
+from gradmesh.errors import InputError
 from gradmesh.migration.context import JobContext
 from gradmesh.migration.state_directories import select_readable_store
 from gradmesh.migration.verification import attach_start_checkpoint, remove_forged_states
@@ -35,7 +37,6 @@ from gradmesh.storage.segments import CorruptLogError
 from gradmesh.storage.snapshot import read_store
 from gradmesh.worker.event_log import read_event_messages
 from gradmesh.worker.publication import WorkerProgress, find_final_checkpoint
-from gradmesh.worker.recovery import read_owner
 from gradmesh.worker.signer import CertificateSigner
 
 CorruptionHandler = Callable[[CorruptLogError], None]
@@ -52,7 +53,14 @@ class StateCache:
         self.manifest = read_manifest(directory)
         self.replay_cache: ReplayCache = {}
         self._authority_pem = read_kit_file(directory / AUTHORITY_FILE_NAME)
+        self._signed_manifest = read_kit_file(directory / MANIFEST_FILE_NAME)
         self._settings = self.manifest.create_protocol_settings()
+
+    def is_of_another_job(self, state_directory: Path) -> bool:
+        with suppress(InputError):
+            if read_kit_file(state_directory / MANIFEST_FILE_NAME) != self._signed_manifest:
+                return read_manifest(state_directory).job_id != self.manifest.job_id
+        return False
 
     def create_context(self, signed_amendments: tuple[bytes, ...] = ()) -> JobContext:
         membership = create_membership(self.manifest, self._authority_pem, signed_amendments)
@@ -76,12 +84,10 @@ def read_state_directory(
     """
 
     def convert_store(store: Store) -> ResultType | None:
-        if cache is None and not is_state_directory(directory):
+        if cache.is_of_another_job(directory) if cache else not is_state_directory(directory):
             return None
         context = (cache or StateCache(directory)).create_context()
         store = select_readable_store(directory, store, context)
-        if (owner := read_owner(store)) and owner.job_id != context.manifest.job_id:
-            return None
         state = read_stored_state(
             store, context.settings, context.membership, cache.replay_cache if cache else None
         )

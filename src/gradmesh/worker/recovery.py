@@ -84,18 +84,15 @@ def recover_worker(
     return Recovery(store, state, store.is_intact and not problem, has_run)
 
 
-def read_owner(store: Store) -> Owner | None:
-    first = next(store.iterate_records(), None)
-    hard_state = decode_record(first[1]).hard_state if first else None
-    return hard_state.owner if hard_state else None
-
-
 def _check_owner(store: Store, job_id: str, index: int) -> None:
-    if (owner := read_owner(store)) and (owner.job_id, owner.index) != (job_id, index):
-        raise InputError(
-            f"the state directory belongs to worker {owner.index} of job {owner.job_id}, "
-            f"but this is worker {index} of job {job_id}; pass that worker's own directory"
-        )
+    first = next(store.iterate_records(), None)
+    if first and (hard_state := decode_record(first[1]).hard_state):
+        owner = hard_state.owner
+        if (owner.job_id, owner.index) != (job_id, index):
+            raise InputError(
+                f"the state directory belongs to worker {owner.index} of job {owner.job_id}, "
+                f"but this is worker {index} of job {job_id}; pass that worker's own directory"
+            )
 
 
 def _read_last_hard_state(store: Store) -> HardState:
