@@ -27,6 +27,24 @@ Simulated runs of `benchmarks.attacks` on `amounts`, one each. The rate is relat
 
 A weighted shard's minibatches have up to an eighth more rows. Weights below 8 times the mean, as those of sampled negatives, add none.
 The model now fits the heavy rows, as the objective says. On seed 21, one row is a tenth of the job's positive weight, and the loss on unweighted held-out rows is 3% above that of the clipped job.
-Your own loop has its own loader, so it keeps the allowance for one row, and the bias beyond that. `check` lists those shards.
 
 Tests: `test_an_epoch_has_each_heavy_row_in_many_minibatches_with_its_weight` and `test_heavy_tailed_weights_keep_the_predicted_rate`.
+
+## Your own loop
+
+A loop has its own loader, and its statistics have no weights, so `check` cannot list its shards either, although the manual said so.
+These are simulated logistic jobs with undivided rows and unweighted statistics, one run each on seed 21. The rate is relative to the undefended job.
+
+| Sigma of the weights | Predicted rate | Named workers, lowest weight | If a clipped push counts by its length over 4 medians |
+|---|---|---|---|
+| 1.5 | -0.4% | 0, 0.990 | 4, 0.85 |
+| 2.0 | -4.6% | **0**, 0.980 | 11, 0.27 |
+| 2.5 | -23% | 4, 0.973 | Not run |
+
+The last column overstates the loss about fourfold, so the divisor is 16 medians. The entry has that multiplier, and the ledger applies it. The model is unchanged: the fix makes the result name those workers.
+The exact multiplier is a push's length over its worker's mean length, which would need every length in the log. So a worker that always sends over 16 medians is reported with less than its true weight.
+
+Rejected on paper: a worker that sends the clipped rest later. It is clipped again at the same limit, and a restart or the job's end loses the rest silently.
+Spreading every long gradient beforehand would also delay a loss spike that all workers share, and change jobs that the clip leaves alone.
+
+Test: `test_a_loop_whose_one_heavy_row_is_clipped_is_named`.

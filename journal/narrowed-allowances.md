@@ -61,3 +61,5 @@ After a lasting rise of the loss, an honest hotspot can be named until the refer
 The worker with the fewest positives of the peers' `dense` workload was not clipped in three simulations of that model with up to a twentieth of its size. I did not run the full size.
 
 Tests: the last four of `tests/protocol/test_label_allowance.py`.
+
+**Replaced.** Ordinary drift triggered this rule, and many hotspots or a long attack undid it. [many-hotspots.md](many-hotspots.md) has the rule that replaced it and its tests.

@@ -154,7 +154,7 @@ def create_fraud_job(trial, task):
         # A job with `model.kind = "external"` has no statistics.
         encoding = FeatureEncoding(label="", positive_rate=0.0)
         tensors = describe_tensors(replace(manifest, encoding=encoding), trainer.layout)
-        settings = replace(settings, positive_rate=0.0, tensors=tensors)
+        settings = replace(settings, positive_rate=0.0, tensors=tensors, has_own_loader=True)
         members = tuple(Member(m.index, m.site, is_dialable=m.is_dialable) for m in members)
     scenario = Scenario(
         settings,

@@ -1,15 +1,16 @@
 """Jobs in which the statistics give the last 5% of the shards a wide limit, or are outdated.
 
-All rows follow one logistic model, whose intercept sets each shard's label rate.
+Most rows follow one logistic model, whose intercept sets each shard's label rate.
 """
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
 COEFFICIENTS = np.array([0.9, -0.7, 0.7, -0.5, 0.3, 0.2, 0.0, 0.0])
+OWN_COEFFICIENTS = np.array([0, 0, 0, 0, 0, 0, 1.5, 0])
 KEY_EFFECTS = np.linspace(-0.8, 0.8, 30)
 HOLDOUT_ROW_COUNT = 200_000
 
@@ -20,6 +21,7 @@ class ShardSpec:
 
     Attributes:
         shift: The mean of a feature that says nothing about the label.
+        has_own_pattern: Its frauds depend only on a feature that says nothing in other shards.
     """
 
     positive_rate: float = 0.01
@@ -27,6 +29,7 @@ class ShardSpec:
     negative_weight: int = 1
     weight_sigma: float = 0.0
     shift: float = 0.0
+    has_own_pattern: bool = False
 
 
 @dataclass(frozen=True)
@@ -36,6 +39,8 @@ class TaskSpec:
     Attributes:
         card_count: Each shard has this many keys of its own, which say nothing about the label.
         rate_factor: Multiplies all label rates during the job.
+        hotspot_fraction: This fraction of the shards, from the first on, has the label rate of
+            `last`.
     """
 
     common: ShardSpec = ShardSpec()
@@ -43,12 +48,16 @@ class TaskSpec:
     first: ShardSpec | None = None
     card_count: int = 0
     rate_factor: float = 1.0
+    hotspot_fraction: float = 0.0
 
 
 UNUSUAL_TASKS = {
     "extreme": TaskSpec(ShardSpec(0.002), ShardSpec(0.1)),
     "dominant": TaskSpec(ShardSpec(0.0005, 20_000), ShardSpec(0.2, 20_000)),
     "shifted": TaskSpec(last=ShardSpec(0.1, shift=5)),
+    "several": TaskSpec(ShardSpec(0.002), ShardSpec(0.1, shift=5), hotspot_fraction=0.15),
+    "pair": TaskSpec(ShardSpec(0.001, 20_000), ShardSpec(0.1, 20_000), hotspot_fraction=0.05),
+    "own_pattern": TaskSpec(last=ShardSpec(0.1, has_own_pattern=True)),
     "small": TaskSpec(last=ShardSpec(row_count=200)),
     "sampled": TaskSpec(ShardSpec(0.01, 100_000, 50), ShardSpec(0.1, 100_000, 50)),
     "one_sampled": TaskSpec(last=ShardSpec(negative_weight=50)),
@@ -60,12 +69,13 @@ UNUSUAL_TASKS = {
 }
 
 
-def sample_table(row_count, positive_rate, shift, cards, generator):
+def sample_table(row_count, positive_rate, spec, cards, generator):
     """Also return each row's probability."""
     values = generator.normal(size=(row_count + 10_000, len(COEFFICIENTS)))
-    values[:, -1] += shift
+    values[:, -1] += spec.shift
     keys = generator.integers(len(KEY_EFFECTS), size=len(values))
-    odds = np.exp(values @ COEFFICIENTS + KEY_EFFECTS[keys])
+    coefficients = OWN_COEFFICIENTS if spec.has_own_pattern else COEFFICIENTS
+    odds = np.exp(values @ coefficients + KEY_EFFECTS[keys])
     for _ in range(30):
         odds *= positive_rate / np.mean(odds / (1 + odds))
     probabilities = odds / (1 + odds)
@@ -80,7 +90,7 @@ def sample_table(row_count, positive_rate, shift, cards, generator):
 
 def write_shard(path, spec, cards, generator, rate_factor=1.0):
     table, _ = sample_table(
-        spec.row_count, rate_factor * spec.positive_rate, spec.shift, cards, generator
+        spec.row_count, rate_factor * spec.positive_rate, spec, cards, generator
     )
     labels = table["label"].to_numpy()
     weights = generator.lognormal(0, spec.weight_sigma, len(table))
@@ -94,6 +104,8 @@ def write_unusual_task(directory, name, worker_count, seed):
     for index in range(worker_count):
         is_first, is_last = index < worker_count // 5, index >= worker_count - worker_count // 20
         spec = (is_first and task.first) or (is_last and task.last) or task.common
+        if index < task.hotspot_fraction * worker_count:
+            spec = replace(spec, positive_rate=task.last.positive_rate)
         group, file_name = (
             "added" if task.first and not is_first else "shards",
             f"{index:04}.parquet",
@@ -104,7 +116,7 @@ def write_unusual_task(directory, name, worker_count, seed):
             write_shard(directory / "later" / file_name, spec, cards, generator, task.rate_factor)
         rate = task.rate_factor * spec.positive_rate
         holdouts.append(
-            sample_table(HOLDOUT_ROW_COUNT // worker_count, rate, spec.shift, cards, generator)
+            sample_table(HOLDOUT_ROW_COUNT // worker_count, rate, spec, cards, generator)
         )
     tables, probabilities = zip(*holdouts, strict=True)
     pq.write_table(pa.concat_tables(tables), directory / "holdout.parquet")

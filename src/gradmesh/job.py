@@ -76,6 +76,7 @@ class Job(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
             validation_rounds=self.training.validation_rounds,
             validation_warmup_rounds=self.training.validation_warmup_rounds,
             has_unbounded_gradients=has_custom_loss or not self.data.standardize,
+            has_own_loader=self.model.kind == "external",
             rate_factors=() if has_custom_loss else sample_schedule_factors(self.training),
             max_repair_ratio=self.training.max_repair_ratio,
             seed=self.training.seed,

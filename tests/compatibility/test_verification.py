@@ -93,6 +93,18 @@ def test_a_defended_worker_accepts_only_a_gossip_version_like_its_own(workspace)
             offer_version(replace(version, **changes), own_version)
 
 
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="honest gossip models can differ that much"
+)
+def test_one_worker_cannot_move_the_start_model_of_a_gossip_job(workspace):
+    extract_job("attacked_run")
+    own, version = read_version("run/workers/2"), read_version("run/workers/1")
+    forged = replace(version, model=scale_model(own, 0.6), position=own.position + 1)
+
+    with pytest.raises(ValueError, match="not similar"):
+        offer_version(forged, own)
+
+
 @pytest.mark.parametrize("release", TREE_RELEASES)
 def test_ranks_order_the_versions_and_equal_ones_give_equal_checkpoints(workspace, release):
     starts = [read_start(path) for path in extract_job("defended_run", release)]

@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from gradmesh.protocol import Gradient, Member, Membership, ProtocolSettings, Site
+from gradmesh.protocol import Gradient, Member, Membership, ProtocolSettings, Site, TensorProfile
 from gradmesh.protocol.reduce.blocks import decode_mean, encode_vector
 from gradmesh.protocol.reduce.calibration import (
     create_calibration,
@@ -22,9 +22,10 @@ from tests.protocol.parents import create_context
 SIZE, WORKER_COUNT, ROW_COUNT = 64, 20, 10**7
 COMMON_RATE = 0.001
 ROW = np.ones(SIZE) / 8
+VECTOR, MATRIX = TensorProfile(SIZE, 1), TensorProfile(SIZE // 2, 2)
 
 
-def create_job(hotspot_rate, max_row_weight=1.0, **options):
+def create_job(hotspot_rate, max_row_weight=1.0, gradient_scale=1.0, **options):
     rates = np.array([hotspot_rate, *[COMMON_RATE] * (WORKER_COUNT - 1)])
     members = [
         Member(
@@ -33,6 +34,7 @@ def create_job(hotspot_rate, max_row_weight=1.0, **options):
             label_deviation=rate - rates.mean(),
             positive_rate=rate,
             max_row_weight=max_row_weight,
+            gradient_scale=1.0 if index else gradient_scale,
         )
         for index, rate in enumerate(rates.tolist())
     ]
@@ -156,22 +158,23 @@ def find_max_deviation(job, calibration, median_loss):
     return 100 * compute_clip(inputs, context).factors[0]
 
 
+@pytest.mark.parametrize("loss", [0.012, 0.02])
+@pytest.mark.parametrize("calibration_count", [1, 160])
 @pytest.mark.parametrize(
-    ("losses", "factors", "expected_fraction"),
-    [
-        ([0.01, 0.0103], [1, 1], 1),
-        ([0.01, 0.02], [1, 1], 0.5),
-        ([0.01, *[0.02] * 8], [1] * 9, 0.5),
-        ([0.01, *[0.012] * 160], [1] * 161, 1),
-        ([0.01, 0.028, 0.028], [1, 4, 4], 4),
-    ],
-    ids=["noise", "attack", "lasting_attack", "other_rows", "higher_rates"],
+    ("tensor", "gradient_scale", "expected_fraction"),
+    [(MATRIX, 1, 1), (MATRIX, 3, 0.5), (VECTOR, 1, 1), (VECTOR, 3, 1.45)],
+    ids=["network", "network_shifted", "linear", "linear_shifted"],
 )
-def test_a_higher_loss_narrows_a_hotspots_allowance(losses, factors, expected_fraction):
-    job, rates = create_job(0.01)
+def test_a_hotspots_allowance_depends_on_neither_the_loss_nor_the_time(
+    tensor, gradient_scale, expected_fraction, calibration_count, loss
+):
+    """Both a lasting attack and other rows can raise the loss."""
+    job, rates = create_job(0.01, gradient_scale=gradient_scale, tensors=(tensor,))
+    losses = [0.01, *[loss] * calibration_count]
     before = find_max_deviation(job, log_calibrations(job, rates, [0.01], [1]), 0.01)
-    after = find_max_deviation(job, log_calibrations(job, rates, losses, factors), losses[-1])
-    assert after / before == pytest.approx(expected_fraction, rel=0.07)
+    after = find_max_deviation(job, log_calibrations(job, rates, losses, [1] * len(losses)), loss)
+    assert after == before
+    assert after == pytest.approx(0.8 * expected_fraction * (rates[0] - rates.mean()), rel=0.1)
 
 
 def test_a_hotspot_that_has_most_positives_keeps_its_allowance_at_any_loss():
@@ -187,8 +190,37 @@ def test_a_hotspot_passes_while_all_rates_go_on_rising():
     assert find_max_rate(job, calibration, 1.8 * rates.mean(), 1.8 * rates) > 1.8**2 * rates[0]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="other rows can have that loss too")
-def test_the_allowance_stays_narrow_in_an_attack_of_thousands_of_rounds():
-    job, rates = create_job(0.01)
-    calibration = log_calibrations(job, rates, [0.01, *[0.012] * 160], [1] * 161)
-    assert find_max_deviation(job, calibration, 0.012) < find_max_deviation(job, calibration, 0.01)
+def compute_first_clip(rates, score, vectors):
+    """Return the clip of round 0, in which every row has `score`."""
+    members = [
+        Member(index, "a", label_deviation=rate - rates.mean(), positive_rate=rate)
+        for index, rate in enumerate(rates.tolist())
+    ]
+    settings = ProtocolSettings(rounds=1, positive_rate=float(rates.mean()))
+    job = Membership([Site("a", ("a",))], members, None), settings, SIZE
+    vectors = vectors + np.random.default_rng(0).normal(0, 1e-5, vectors.shape)
+    inputs = [
+        ClipInput(encode_vector(vector, 32), {i: 1.0}, 1.0, lengths=[np.linalg.norm(vector)])
+        for i, vector in enumerate(vectors)
+    ]
+    return compute_clip(inputs, create_context(*job, calibration=calibrate_job(job, score, rates)))
+
+
+@pytest.mark.parametrize("score_factor", [1.2, 1.4])
+def test_a_new_model_with_too_high_scores_gets_no_honest_worker_clipped(score_factor):
+    rates = np.geomspace(0.005, 0.1, WORKER_COUNT)
+    score = score_factor * rates.mean()
+    assert min(compute_first_clip(rates, score, np.outer(score - rates, ROW)).factors) == 1
+
+
+def test_a_hotspot_passes_while_a_new_models_gradients_turn():
+    _, rates = create_job(0.05)
+    vectors = np.outer(rates.mean() - rates, ROW)
+    vectors[0] *= 1.2 * np.resize([1, -1], SIZE)
+    assert compute_first_clip(rates, rates.mean(), vectors).factors[0] == 1
+
+
+def test_the_long_pushes_of_many_hotspots_widen_no_limit():
+    rates = np.where(np.arange(WORKER_COUNT) < 4, 0.1, COMMON_RATE)
+    clip = compute_first_clip(rates, rates.mean(), np.outer(rates.mean() - rates, ROW))
+    assert (min(clip.factors), clip.medians.radius_factor) == (1, 1)

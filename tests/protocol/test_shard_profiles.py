@@ -5,7 +5,7 @@ import pytest
 from msgspec.structs import replace
 
 from gradmesh.protocol import Amendment, InfluenceConfig, Member, Membership, Site
-from gradmesh.protocol.consensus.shard_profiles import compute_job_profile
+from gradmesh.protocol.consensus.shard_profiles import MAX_COMMON_SCALE, compute_job_profile
 
 RATE = 0.001
 
@@ -61,10 +61,23 @@ def test_added_updated_and_removed_members_change_the_rate_of_the_job():
     assert deviations == pytest.approx({0: -0.001, 2: -0.009, 3: 0.01, 4: 0})
 
 
-def test_hotspots_that_together_have_most_positives_are_not_narrowed():
+@pytest.mark.parametrize("hotspot_count", [1, 2, 3, 4])
+def test_other_hotspots_do_not_widen_the_allowance_of_a_networks_shifted_one(hotspot_count):
+    """The hotspots have 95% of the positives. The first one also has shifted features."""
+    rates = np.where(np.arange(20) < hotspot_count, 19 / hotspot_count, 1 / (20 - hotspot_count))
+    members = [
+        Member(index, "a", label_deviation=RATE * (rate - 1), gradient_scale=3 if not index else 1)
+        for index, rate in enumerate(rates.tolist())
+    ]
+    shard = compute_job_profile(create_membership(members), RATE).shards[0]
+    scaled_deviation = shard.label_deviation * np.sqrt(3**2 - MAX_COMMON_SCALE**2)
+    expected = max(0.5 * shard.label_deviation, 0.15 * 19 * RATE)
+    assert shard.capped_fraction * scaled_deviation == pytest.approx(expected)
+
+
+def test_hotspots_that_together_have_most_positives_keep_their_allowances():
     members = [
         Member(index, "a", label_deviation=RATE * (8.1 if index < 2 else -0.9))
         for index in range(20)
     ]
-    shard = compute_job_profile(create_membership(members), RATE).shards[0]
-    assert shard.narrowed_fraction == shard.capped_fraction
+    assert compute_job_profile(create_membership(members), RATE).shards[0].capped_fraction == 1

@@ -5,6 +5,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
+from benchmarks.attacks.unusual_shards import ShardSpec, write_shard
 from gradmesh.provisioning.preflight import check_job
 from gradmesh.simulation import job_simulation
 
@@ -50,6 +51,17 @@ def test_an_attack_on_an_unusual_shard_stays_within_the_bound(tmp_path, options,
     constant_loss = -rate * np.log(rate) - (1 - rate) * np.log1p(-rate)
     assert report.metrics.log_loss - reference.metrics.log_loss < 0.2 * constant_loss
     assert report.audit.clipped_workers == (LAST,)
+
+
+def test_a_networks_hotspot_that_has_most_frauds_is_not_named(tmp_path):
+    for index in range(20):
+        spec = ShardSpec(0.2 if index == LAST else 0.0005, ROW_COUNT)
+        write_shard(tmp_path / f"{index:02}.parquet", spec, (), np.random.default_rng(index))
+    (path := tmp_path / "job.toml").write_text(
+        'data = { shards = "*.parquet", weight_column = "weight" }\nmodel.kind = "mlp"\n'
+        "[training]\nrounds = 130\nbatch_size = 512\nearly_stopping = false\n"
+    )
+    assert job_simulation.simulate_job(path).audit.applied_weights[LAST] > 0.99
 
 
 def test_a_key_that_is_new_since_provisioning_gets_nobody_clipped(tmp_path, monkeypatch):

@@ -4,7 +4,6 @@ Statistics widen a worker's limits. Each part has a ceiling on its sum over any 
 no statistics let attackers outweigh the others. journal/ceilings-of-the-clip.md
 """
 
-import heapq
 import math
 import statistics
 from collections.abc import Collection
@@ -21,12 +20,14 @@ _MAX_RADIUS_SCALE = 0.1
 # This is for the relative scale that multiplies limits in units of labels, which no attack changes.
 _MAX_GRADIENT_SCALE = 0.4
 # This is for the label deviation across the zero-label gradient, in multiples of the job's rate.
-# A larger hotspot needs no more, because the model fits its frauds. A `gradient_scale` can multiply
-# a deviation only up to the second value.
-_MAX_ORTHOGONAL_DEVIATION, _MAX_SCALED_DEVIATION = 0.6, 0.45
-# While the loss has risen, the sum that the shards ask for is lower by the first value, but at
-# least the second. So hotspots that together have most of the job's positives keep theirs.
-_NARROWING, _MIN_NARROWED_DEVIATION = 0.3, 0.15
+# A larger hotspot needs no more, because the model fits its frauds.
+_MAX_ORTHOGONAL_DEVIATION = 0.6
+# A `gradient_scale` can multiply a deviation only up to the first value. A linear model has the
+# second: it cannot fit a shifted hotspot, and a bias harms it less. journal/many-hotspots.md
+_MAX_SCALED_DEVIATION, _MAX_LINEAR_SCALED_DEVIATION = 0.15, 0.45
+# A network fits a hotspot that its features identify, which is also where a bias harms it most. So
+# an unusual scale lowers a larger deviation, down to what the calibration's error needs.
+_MIN_DEVIATION_FRACTION = 0.5
 # A shard is likely to be clipped if its statistics exceed a ceiling by this factor.
 _CAPPED_FACTOR = 2
 # An ordinary shard has about this `gradient_scale`. With rare positives all have more, but the
@@ -47,7 +48,6 @@ class ShardProfile(NamedTuple):
         radius_scale: The `gradient_scale` with the ceiling for the median length.
         capped_fraction: The part of its label allowance across the zero-label gradient that
             remains in a trained model.
-        narrowed_fraction: The part that remains while the typical worker's loss has risen.
     """
 
     label_deviation: float
@@ -55,7 +55,6 @@ class ShardProfile(NamedTuple):
     gradient_scale: float
     radius_scale: float
     capped_fraction: float
-    narrowed_fraction: float
 
 
 class JobProfile(NamedTuple):
@@ -67,6 +66,7 @@ class JobProfile(NamedTuple):
         max_surplus_fraction: The largest sum of the label deviations of `f` workers, as a fraction
             of the positive labels that the others would have at `positive_rate`.
         capped_indexes: The workers whose statistics are far above a ceiling.
+        has_hotspots: Whether any `f` shards ask for more than `_MAX_SCALED_DEVIATION`.
     """
 
     positive_rate: float
@@ -74,9 +74,17 @@ class JobProfile(NamedTuple):
     max_surplus_fraction: float
     shards: dict[int, ShardProfile]
     capped_indexes: tuple[int, ...]
+    has_hotspots: bool
 
 
-def compute_job_profile(membership: Membership, provisioned_rate: float) -> JobProfile:
+def has_linear_model(settings: ProtocolSettings) -> bool:
+    """Return whether the tensors are known, and none is a matrix."""
+    return bool(settings.tensors) and all(tensor.width == 1 for tensor in settings.tensors)
+
+
+def compute_job_profile(
+    membership: Membership, provisioned_rate: float, is_linear: bool = False
+) -> JobProfile:
     members, has_rows = membership.members, membership.has_rows
     weights = {index: membership.objective_weights.get(index, 1.0) for index in members}
     # An added worker without statistics counts as a typical one.
@@ -102,19 +110,19 @@ def compute_job_profile(membership: Membership, provisioned_rate: float) -> JobP
     largest = sorted(known, key=lambda index: -deviations[index])[:count]
     surplus = math.fsum(max(deviations[index], 0) for index in largest)
     other_labels = rate * (total_weight - math.fsum(weights[index] for index in largest))
-    lengths = {
-        index: abs(deviations[index]) * _compute_trained_scale(min(scale, max_scale))
-        for index, scale in scales.items()
-    }
-    max_scaled = _find_cap(lengths.values(), count, _MAX_SCALED_DEVIATION * max(other_labels, 0))
-    capped = {i: max(abs(deviations[i]), min(length, max_scaled)) for i, length in lengths.items()}
+    factors = {i: _compute_trained_scale(min(scale, max_scale)) for i, scale in scales.items()}
+    lengths = {index: abs(deviations[index]) * factor for index, factor in factors.items()}
+    max_network, max_linear = (
+        _find_cap(lengths.values(), count, ceiling * max(other_labels, 0))
+        for ceiling in (_MAX_SCALED_DEVIATION, _MAX_LINEAR_SCALED_DEVIATION)
+    )
+    capped = {}
+    for index, factor in factors.items():
+        fraction = 1.0 if is_linear else max(1 / (factor * factor), _MIN_DEVIATION_FRACTION)
+        scaled = min(lengths[index], max_linear if is_linear else max_network)
+        capped[index] = max(fraction * abs(deviations[index]), scaled)
     max_length = _find_cap(capped.values(), count, _MAX_ORTHOGONAL_DEVIATION * max(other_labels, 0))
-    total_surplus = math.fsum(max(deviations[index], 0) for index in known)
-    narrowed_sum = max(math.fsum(heapq.nlargest(count, capped.values())), total_surplus)
-    narrowed_sum -= _NARROWING * other_labels
     capped = {index: min(length, max_length) for index, length in capped.items()}
-    narrowed_sum = max(narrowed_sum, _MIN_NARROWED_DEVIATION * other_labels, 0)
-    narrowed = _find_cap(capped.values(), count, narrowed_sum)
     shards = {
         index: ShardProfile(
             deviations[index],
@@ -122,7 +130,6 @@ def compute_job_profile(membership: Membership, provisioned_rate: float) -> JobP
             min(scales[index], max_scale),
             min(scales[index], max_radius_scale),
             capped[index] / lengths[index] if lengths[index] else 1.0,
-            min(capped[index], narrowed) / lengths[index] if lengths[index] else 1.0,
         )
         for index, member in members.items()
     }
@@ -133,7 +140,8 @@ def compute_job_profile(membership: Membership, provisioned_rate: float) -> JobP
         or lengths[index] > _CAPPED_FACTOR * capped[index]
     )
     fraction = min(surplus / other_labels, 1.0) if other_labels > 0 else 0.0
-    return JobProfile(rate, row_weight, fraction, shards, capped_indexes)
+    has_hotspots = max(lengths.values()) > max_network
+    return JobProfile(rate, row_weight, fraction, shards, capped_indexes, has_hotspots)
 
 
 def get_label_rate(member: Member, weight: float, provisioned_rate: float) -> float:
@@ -165,7 +173,7 @@ def list_capped_workers(membership: Membership, settings: ProtocolSettings) -> l
     """Return those whose limit is lower than their statistics ask for, and has no allowance."""
     if not (settings.influence.enabled and count_attackers(len(membership.members))):
         return []
-    profile = compute_job_profile(membership, settings.positive_rate)
+    profile = compute_job_profile(membership, settings.positive_rate, has_linear_model(settings))
     max_row_weight = compute_max_row_weight(settings, profile.positive_rate, profile)
     return [
         index

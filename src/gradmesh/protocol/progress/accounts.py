@@ -241,8 +241,9 @@ def record_step(
         discount_values(accounts[name], model.former_speed * factor / memory)
     discount_values(accounts["recent_deficit"], recent_discount)
     for index, clip_factor in clip_factors.items():
-        accounts["clipped_weight"][index] += discount * (1 - clip_factor)
-        accounts["clipped_rate"][index] += rate * (1 - clip_factor)
+        lost_weight = (1 - clip_factor) * round_sum.clip_multipliers.get(index, 1.0)
+        accounts["clipped_weight"][index] += discount * lost_weight
+        accounts["clipped_rate"][index] += rate * lost_weight
     following = ModelProgress(
         b"",
         position=model.position + 1,

@@ -25,16 +25,11 @@ from gradmesh.protocol.reduce.blocks import (
     list_push_bits,
     sketch_vector,
 )
-from gradmesh.protocol.reduce.clipping import (
-    EARLY_ROUND_COUNT,
-    ClipInput,
-    compute_clip,
-    create_clip_input,
-)
+from gradmesh.protocol.reduce.clipping import ClipInput, compute_clip, create_clip_input
 from gradmesh.protocol.reduce.context import RoundContext
 from gradmesh.protocol.reduce.expectations import (
-    compute_loss_tolerance,
-    compute_loss_unit,
+    EARLY_ROUND_COUNT,
+    compute_positive_rate,
     estimate_predicted_rate,
     get_job_profile,
 )
@@ -49,8 +44,11 @@ from gradmesh.protocol.wire.signatures import compute_digest
 from gradmesh.protocol.wire.vectors import MAX_RATE_FACTOR, MAX_RATE_TREND, Calibration, Vector
 
 _FOLD_BITS, _MODEL_BITS = 16, 8
-# A new model changes fastest, so the interval doubles from the first value to the second.
-_MIN_INTERVAL_ROUNDS, _MAX_INTERVAL_ROUNDS = 4, 32
+# A new model changes fastest, so the interval grows from the first value to the second, and only
+# after the third.
+_MIN_INTERVAL_ROUNDS, _MAX_INTERVAL_ROUNDS, _FREQUENT_ROUND_COUNT = 4, 32, 12
+# A hotspot's deviation multiplies the error of an outdated calibration. journal/many-hotspots.md
+_HOTSPOT_INTERVAL_ROUNDS = 8
 # A larger copy of the model would slow the first rounds, in which no attack can enlarge it much.
 _MAX_EARLY_MODEL_SIZE = 1 << 20
 # The previous `rate_factor` counts as much as this many positive rows of a worker.
@@ -59,8 +57,9 @@ _PRIOR_POSITIVE_COUNT = 4
 _MIN_RATE_FRACTION = 0.05
 # While the median loss has risen, the gradient of one label stays within this factor of its length.
 _UNIT_MARGIN = 1.25
-# Other rows can have a higher loss, so the reference rises by one tolerance in this many rounds.
-_REFERENCE_ROUND_COUNT = 1024
+# It counts as having risen by this multiple of the label rate, which is about 0.05 of a constant
+# score's loss.
+_LOSS_TOLERANCE = 0.3
 
 
 def needs_calibration(context: RoundContext) -> bool:
@@ -68,7 +67,9 @@ def needs_calibration(context: RoundContext) -> bool:
         return False
     if (previous := context.clip_state.calibration_position) is None:
         return True
-    interval = min(_MAX_INTERVAL_ROUNDS, previous + _MIN_INTERVAL_ROUNDS)
+    interval = _MIN_INTERVAL_ROUNDS + (previous if previous >= _FREQUENT_ROUND_COUNT else 0)
+    has_hotspots = get_job_profile(context).has_hotspots
+    interval = min(interval, _HOTSPOT_INTERVAL_ROUNDS if has_hotspots else _MAX_INTERVAL_ROUNDS)
     return not previous <= context.plan.position < previous + interval
 
 
@@ -191,16 +192,12 @@ def limit_label_unit(
     would lengthen the attacker's label allowance. journal/ceilings-of-the-clip.md
     """
     previous, position = context.clip_state.calibration, context.plan.position
-    if not (previous and context.settings.positive_rate):
+    if not (previous and context.settings.positive_rate) or position < EARLY_ROUND_COUNT:
         return calibration
     state = msgspec.structs.replace(context.clip_state, calibration=calibration)
     context = replace(context, clip_state=state)
-    reference = _update_reference(previous.reference_loss, medians, context)
-    calibration = msgspec.structs.replace(calibration, reference_loss=reference)
-    if position < EARLY_ROUND_COUNT:
-        return calibration
     min_loss, max_unit = previous.min_loss, previous.max_unit
-    tolerance = compute_loss_tolerance(context)
+    tolerance = _LOSS_TOLERANCE * context.settings.loss_scale * compute_positive_rate(context)
     if medians and medians.loss < (min_loss + tolerance if min_loss else MAX_MEDIAN):
         length = math.sqrt(sum_squares(_decode_gradient(calibration, get_fold_layout(context))))
         min_loss = min(min_loss or math.inf, medians.loss)
@@ -208,20 +205,6 @@ def limit_label_unit(
     trend = min(max(calibration.rate_factor / previous.rate_factor, 1.0), MAX_RATE_TREND)
     return msgspec.structs.replace(
         calibration, min_loss=min_loss, max_unit=max_unit, rate_trend=trend
-    )
-
-
-def _update_reference(
-    reference: float, medians: WorkerMedians | None, context: RoundContext
-) -> float:
-    """Return the next `Calibration.reference_loss`. It follows only half of a small fall."""
-    if not (medians and medians.loss < MAX_MEDIAN):
-        return reference
-    unit = compute_loss_unit(context)
-    loss, tolerance = medians.loss / unit, compute_loss_tolerance(context) / unit
-    max_rise = tolerance * _MAX_INTERVAL_ROUNDS / _REFERENCE_ROUND_COUNT
-    return (
-        min((reference + loss) / 2, loss + tolerance, reference + max_rise) if reference else loss
     )
 
 

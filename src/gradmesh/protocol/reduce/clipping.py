@@ -30,13 +30,13 @@ from gradmesh.protocol.reduce.averages import AverageUpdate
 from gradmesh.protocol.reduce.blocks import decode_mean
 from gradmesh.protocol.reduce.context import RoundContext
 from gradmesh.protocol.reduce.expectations import (
+    EARLY_ROUND_COUNT,
     PARALLEL_FACTOR,
     Expectations,
     compute_expectations,
     compute_positive_rate,
     estimate_predicted_rate,
     get_job_profile,
-    narrow_allowances,
 )
 from gradmesh.protocol.reduce.fold_layout import get_fold_layout
 from gradmesh.protocol.reduce.folding import Fold, fold_vectors
@@ -53,9 +53,9 @@ from gradmesh.protocol.wire.vectors import Vector
 
 # As `PARALLEL_FACTOR`, but across the zero-label gradient. A shard's frauds differ from the job's.
 _ORTHOGONAL_FACTOR = 0.9
-# After these rounds, the model has learned the job's frauds. The latter factor is then lower, and
-# only an unusual `gradient_scale` multiplies it. journal/hotspot-allowance.md
-EARLY_ROUND_COUNT, _TRAINED_ORTHOGONAL_FACTOR = 28, 0.8
+# After `EARLY_ROUND_COUNT` rounds, the latter factor is lower, and only an unusual
+# `gradient_scale` multiplies it. journal/hotspot-allowance.md
+_TRAINED_ORTHOGONAL_FACTOR = 0.8
 # A shard with the job's label rate can have other frauds than the job, or a hotspot's features.
 # So every shard counts as deviating by this fraction of that rate.
 _MIN_DEVIATION = 0.5
@@ -116,6 +116,7 @@ class _Measurements(NamedTuple):
         lengths: The Euclidean norm of each input's push alone.
         unit: The norm of the gradient that a label deviation of 1 causes.
         deviation_unit: The same, within `Calibration.max_unit`.
+        euclidean_unit: The Euclidean norm of that gradient's fold.
         median_energies: Those of a worker in each band.
     """
 
@@ -125,6 +126,7 @@ class _Measurements(NamedTuple):
     lengths: Doubles
     unit: float
     deviation_unit: float
+    euclidean_unit: float
     norm: Norm
     median_energies: Doubles
 
@@ -162,7 +164,7 @@ def compute_clip(
     reports = [job_medians or item.medians for item in inputs]
     usual_radii = limits * _predict_norms(measured, expected, votes, reports) + _TINY
     (push_weight,) = compute_medians(update.rates[None], votes)
-    expected, profile = narrow_allowances(expected, push_weight, context), get_job_profile(context)
+    profile = get_job_profile(context)
     row_weights = np.minimum(expected.row_weights, compute_max_row_weight(settings, rate, profile))
     row_fractions = push_weight * expected.worker_weights / count_rows(settings)
     if is_calibration:
@@ -187,7 +189,10 @@ def compute_clip(
         scores: Doubles = np.fmax(norm_scores, growth_scores / radius_factor)
         return scores / expected.allowances
 
-    radius_factor = _compute_radius_factor(inputs, compute_scores(measured, 1.0), context)
+    surpluses = (measured.parallel < 0) * expected.surpluses
+    label_lengths = PARALLEL_FACTOR * measured.euclidean_unit * surpluses
+    scores = compute_scores(measured, 1.0)
+    radius_factor = _compute_radius_factor(inputs, scores, label_lengths, context)
     # A score is convex, so it stays below the line between those for the factors 0 and 1.
     before, after = (compute_scores(rows, radius_factor) for rows in (decayed, measured))
     # A push within the usual radius passes also if the radius has fallen below the average.
@@ -202,18 +207,20 @@ def compute_clip(
 
 
 def _compute_radius_factor(
-    inputs: Sequence[ClipInput], scores: Doubles, context: RoundContext
+    inputs: Sequence[ClipInput], scores: Doubles, label_lengths: Doubles, context: RoundContext
 ) -> float:
     """Return the factor on all radii, which exceeds 1 if more workers need it than can attack.
 
     At most `f` of those above the rank attack. Signed lengths must confirm a score: a sum can be
     forged, and a bias that harms many workers lengthens their averages more than their pushes.
+    A hotspot's push is always long, so its part of `label_lengths` confirms nothing.
     """
     median_length = statistics.median_low([x for item in inputs for x in item.lengths] or [0.0])
     max_length = context.settings.influence.limit * median_length + _TINY
     factors: list[float] = []
-    for item, score in zip(inputs, scores.tolist(), strict=True):
-        length_score = statistics.median_low(item.lengths or [0.0]) / max_length
+    for item, score, explained in zip(inputs, scores.tolist(), label_lengths.tolist(), strict=True):
+        length = statistics.median_low(item.lengths or [0.0]) - explained / len(item.weights)
+        length_score = length / max_length
         factors += [_RANK_MARGIN * min(score, length_score)] * len(item.lengths)
     rank = (1 + _RANK_MARGIN) * context.roster.attacker_count
     previous = context.clip_state.medians
@@ -283,8 +290,11 @@ def _score_norms(
     """Return each input's length as a multiple of the largest permitted one in its direction."""
     deviations, _ = _split_norms(measured, expected)
     rate, spreads = compute_positive_rate(context), _ORTHOGONAL_FACTOR * expected.spreads
-    if context.plan.position >= EARLY_ROUND_COUNT:
-        unscaled = np.maximum(expected.surpluses, expected.deficits)
+    unscaled = np.maximum(expected.surpluses, expected.deficits)
+    if context.plan.position < EARLY_ROUND_COUNT:
+        # A new model's gradients turn so fast that the calibration hardly predicts their direction.
+        spreads = np.maximum(spreads, PARALLEL_FACTOR * expected.spreads / expected.scales)
+    else:
         excesses = np.square(expected.spreads) - np.square(MAX_COMMON_SCALE * unscaled)
         trained = np.sqrt(np.maximum(excesses, np.square(unscaled)))
         spreads = np.minimum(
@@ -293,7 +303,9 @@ def _score_norms(
     scales = expected.scales / max(1.0, expected.scales.min() / MAX_COMMON_SCALE)
     floors = _MIN_DEVIATION * rate * scales * np.sqrt(expected.weights)
     floors, unit = floors * measured.unit, measured.deviation_unit
-    parallel = np.maximum(PARALLEL_FACTOR * unit * deviations, _PARALLEL_FLOOR_FACTOR * floors)
+    # Shifted features lengthen a deviation along the zero-label gradient too.
+    deviations = deviations * np.maximum(PARALLEL_FACTOR, spreads / (unscaled + _TINY))
+    parallel = np.maximum(unit * deviations, _PARALLEL_FLOOR_FACTOR * floors)
     orthogonal = np.maximum(unit * spreads, _ORTHOGONAL_FACTOR * floors)
     return _add_squares(
         measured.parallel / _add_squares(radii, parallel),
@@ -367,13 +379,14 @@ def _measure_inputs(
     parallel = norm.add_bands(cross_products) * (1 / length if length else 0.0)
     orthogonal = np.sqrt(np.maximum(norm.add_bands(energies) - parallel * parallel, 0))
     predicted_rate, fraction = estimate_predicted_rate(context) or 1.0, 1.0
+    euclidean_unit = math.sqrt(math.fsum(energies[-1].tolist())) / predicted_rate
     if calibration and calibration.max_unit and length:
-        euclidean_unit = math.sqrt(math.fsum(energies[-1].tolist())) / predicted_rate
         fraction = min(1.0, calibration.max_unit / euclidean_unit)
     shared = (
         lengths,
         length / predicted_rate,
         fraction * length / predicted_rate,
+        euclidean_unit,
         norm,
         median_energies,
     )

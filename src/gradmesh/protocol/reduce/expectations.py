@@ -10,22 +10,25 @@ import numpy as np
 
 from gradmesh.kernels.folds import Doubles
 from gradmesh.protocol.consensus.roster import Roster
-from gradmesh.protocol.consensus.shard_profiles import JobProfile, compute_job_profile
+from gradmesh.protocol.consensus.shard_profiles import (
+    JobProfile,
+    compute_job_profile,
+    has_linear_model,
+)
 from gradmesh.protocol.reduce.context import RoundContext
 
 # What a label deviation of 1 adds to the radius along the zero-label gradient, in multiples of
 # the gradient that it causes.
 PARALLEL_FACTOR = 1.5
+# After these rounds, the model has learned the job's label rate and frauds.
+EARLY_ROUND_COUNT = 28
 # If the predicted rate is unknown, attackers can raise it to this multiple of the label rate.
 _MAX_OVERPREDICTION = 2
-# A median loss counts as having risen by this multiple of the label rate, which is about 0.05 of a
-# constant score's loss. The allowances begin to narrow at this fraction of that rise.
-_LOSS_TOLERANCE, _NARROWING_START = 0.3, 0.25
-# The median of the losses of fewer pushes has a sampling error near that tolerance.
-_MIN_LOSS_PUSH_COUNT = 200
 
 _WorkerValues = tuple[tuple[int, float], ...]
-_profiles: WeakKeyDictionary[Roster, dict[float, JobProfile]] = WeakKeyDictionary()
+# The arguments of `compute_job_profile` after the membership.
+_ProfileKey = tuple[float, bool]
+_profiles: WeakKeyDictionary[Roster, dict[_ProfileKey, JobProfile]] = WeakKeyDictionary()
 
 
 class Expectations(NamedTuple):
@@ -35,7 +38,6 @@ class Expectations(NamedTuple):
         worker_weights: The largest weight of one, times the root of their number.
         row_weights: The largest `max_row_weight` of one.
         capped_fractions: Their mean `capped_fraction`, weighted by their label deviations.
-        narrowed_fractions: The same for `narrowed_fraction`.
         surpluses: The sum of their positive label deviations. `deficits` has the negative ones.
         spreads: The length of the sum of their label deviations, if each has its own direction.
     """
@@ -47,14 +49,13 @@ class Expectations(NamedTuple):
     radius_scales: Doubles
     allowances: Doubles
     capped_fractions: Doubles
-    narrowed_fractions: Doubles
     surpluses: Doubles
     deficits: Doubles
     spreads: Doubles
 
 
 def get_job_profile(context: RoundContext) -> JobProfile:
-    return _get_profile(context.roster, context.settings.positive_rate)
+    return _get_profile(context.roster, _create_profile_key(context))
 
 
 def _compute_rate_factor(context: RoundContext) -> float:
@@ -98,44 +99,14 @@ def compute_expectations(
         max_deviation_ratio: The largest label deviation, in multiples of the job's rate.
     """
     settings, rate = context.settings, compute_positive_rate(context)
-    job = context.roster, settings.positive_rate, tuple(settings.influence.allowances.items())
+    job = context.roster, _create_profile_key(context), tuple(settings.influence.allowances.items())
     columns = np.array([_compute_expectation(*job, tuple(group.items())) for group in groups]).T
     columns[-3:] *= _compute_rate_factor(context)
     columns[[-3, -1]] += columns[0] * _compute_underprediction(context)
+    columns[-2:] += columns[0] * _compute_overprediction(context)
     if rate:
         columns[-3:] = np.minimum(columns[-3:], max_deviation_ratio * rate * columns[0])
     return Expectations(*columns)
-
-
-def compute_loss_tolerance(context: RoundContext) -> float:
-    return _LOSS_TOLERANCE * context.settings.loss_scale * compute_positive_rate(context)
-
-
-def compute_loss_unit(context: RoundContext) -> float:
-    """A log loss changes with about this power of the label rate. `pow` has no portable bits."""
-    rate = compute_positive_rate(context)
-    return math.sqrt(rate * math.sqrt(rate))
-
-
-def narrow_allowances(
-    expected: Expectations, push_weight: float, context: RoundContext
-) -> Expectations:
-    """Lower the largest allowances across the zero-label gradient while the median loss has risen.
-
-    An honest hotspot can need one with which an attacker ruins a network, but does not raise that
-    loss with it. `push_weight` is that of a push in its average. journal/narrowed-allowances.md
-    """
-    calibration, medians = context.clip_state.calibration, context.clip_state.medians
-    if not (calibration and calibration.reference_loss and medians):
-        return expected
-    push_count = len(context.roster.members) / push_weight
-    tolerance = compute_loss_tolerance(context) * math.sqrt(
-        max(1, _MIN_LOSS_PUSH_COUNT / push_count)
-    )
-    excess = (medians.loss - calibration.reference_loss * compute_loss_unit(context)) / tolerance
-    fraction = min(max((excess - _NARROWING_START) / (1 - _NARROWING_START), 0.0), 1.0)
-    ranges = expected.capped_fractions - expected.narrowed_fractions
-    return expected._replace(capped_fractions=expected.capped_fractions - fraction * ranges)
 
 
 def _compute_underprediction(context: RoundContext) -> float:
@@ -149,20 +120,32 @@ def _compute_underprediction(context: RoundContext) -> float:
     )
 
 
-def _get_profile(roster: Roster, provisioned_rate: float) -> JobProfile:
+def _compute_overprediction(context: RoundContext) -> float:
+    """Return the excess of a new model's scores. Later, an attacker could cause one."""
+    calibration = context.clip_state.calibration
+    if not calibration or context.plan.position >= EARLY_ROUND_COUNT:
+        return 0.0
+    return max(0.0, calibration.predicted_rate - compute_positive_rate(context))
+
+
+def _create_profile_key(context: RoundContext) -> _ProfileKey:
+    return context.settings.positive_rate, has_linear_model(context.settings)
+
+
+def _get_profile(roster: Roster, key: _ProfileKey) -> JobProfile:
     profiles = _profiles.setdefault(roster, {})
-    if provisioned_rate not in profiles:
-        profiles[provisioned_rate] = compute_job_profile(roster.membership, provisioned_rate)
-    return profiles[provisioned_rate]
+    if key not in profiles:
+        profiles[key] = compute_job_profile(roster.membership, *key)
+    return profiles[key]
 
 
 @lru_cache(4096)
 def _compute_expectation(
-    roster: Roster, provisioned_rate: float, job_allowances: _WorkerValues, group: _WorkerValues
+    roster: Roster, key: _ProfileKey, job_allowances: _WorkerValues, group: _WorkerValues
 ) -> tuple[float, ...]:
     """Return one input's value of each field of `Expectations`."""
     indexes = [index for index, weight in group if weight]
-    shards = [_get_profile(roster, provisioned_rate).shards[index] for index in indexes]
+    shards = [_get_profile(roster, key).shards[index] for index in indexes]
     weights = [weight for _, weight in group if weight] or [1.0]
     allowances = [roster.membership.get_allowance(i, dict(job_allowances)) for i in indexes]
     scales = [shard.gradient_scale for shard in shards]
@@ -180,7 +163,6 @@ def _compute_expectation(
         _compute_rms([shard.radius_scale for shard in shards], weights),
         _compute_rms(allowances, weights),
         math.fsum(x * shard.capped_fraction for x, shard in pairs) / length if length else 1.0,
-        math.fsum(x * shard.narrowed_fraction for x, shard in pairs) / length if length else 1.0,
         math.fsum(map(max, ranges)),
         -math.fsum(map(min, ranges)),
         max([*sums, math.sqrt(math.fsum(x * x for x in lengths))]),

@@ -9,6 +9,7 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
+from gradmesh.protocol.reduce.clip_losses import compute_clip_multipliers
 from gradmesh.protocol.reduce.context import RoundContext
 from gradmesh.protocol.reduce.summing import RoundTotal, compute_total
 from gradmesh.protocol.reduce.validity import list_current_votes, select_pushes
@@ -123,6 +124,7 @@ def _describe_sum(totals: dict[int, Total], result: RoundTotal, context: RoundCo
         ),
         step_counts={i: n for i, n in step_counts.items() if n != context.settings.local_steps},
         clip_factors=dict(result.clip_factors),
+        clip_multipliers=compute_clip_multipliers(used, result.clip_factors, context),
         loss=statistics.median_low(losses),
         losses=np.array(losses, "<f4").tobytes() if has_losses else b"",
         validations={i: total.validation for i, total in used.items() if total.validation},

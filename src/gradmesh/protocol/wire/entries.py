@@ -16,6 +16,7 @@ TERMS_PER_VERSION = 2**32
 RULES_VERSION = 5
 # That of an entry which names none.
 FIRST_RULES_VERSION = 4
+MAX_CLIP_MULTIPLIER = 1024.0
 
 
 class EntryId(NamedTuple):
@@ -71,6 +72,8 @@ class RoundSum(Struct, frozen=True, omit_defaults=True):
         step_counts: The advance of each contributor's cursor, unless it is `local_steps`. It is 0
             for a total that an earlier entry has too.
         clip_factors: The factor of each total that was clipped.
+        clip_multipliers: The number of its worker's typical totals that one of those outweighs,
+            where that exceeds 1.
         loss: The median training loss.
         losses: That of each contributor, in index order, as float32. Most entries of a large job
             omit it.
@@ -105,6 +108,7 @@ class RoundSum(Struct, frozen=True, omit_defaults=True):
     is_conserved: bool = True
     input_digest: Digest = b""
     has_expired_rows: bool = False
+    clip_multipliers: dict[WorkerIndex, Annotated[float, Meta(ge=1, le=MAX_CLIP_MULTIPLIER)]] = {}
     byte_count: Count = 0
     delay_seconds: Quantity = 0.0
     slow: EncodedMask = b""

@@ -118,6 +118,7 @@ class ProtocolSettings(Struct, frozen=True, kw_only=True):
         batch_size: The rows in a minibatch, or 0 if that is unknown.
         runs_all_rounds: Validation selects the result, but skips no round that a fault may name.
         has_unbounded_gradients: Whether the user's loss or raw features set their scale.
+        has_own_loader: Whether the user's program samples the rows, which may have any weights.
         max_total_age: The most steps by which a slow worker's gradient may be late.
         rate_factors: The learning rate in equal parts of the schedule, as a fraction of the peak.
             Without any, repairs expect a linear decay.
@@ -143,6 +144,7 @@ class ProtocolSettings(Struct, frozen=True, kw_only=True):
     batch_size: int = 0
     runs_all_rounds: bool = False
     has_unbounded_gradients: bool = False
+    has_own_loader: bool = False
     max_total_age: int = 4
     rate_factors: tuple[float, ...] = ()
     has_row_owners: bool = False

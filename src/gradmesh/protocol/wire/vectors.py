@@ -44,8 +44,6 @@ class Calibration(Struct, frozen=True, array_like=True):
         rate_factor: The median ratio of their present label rates to those of their statistics.
         min_loss: In an entry, the lowest median training loss at a calibration, or 0.
         max_unit: In an entry, the ceiling on the gradient of one positive label, or 0.
-        reference_loss: In an entry, a low median training loss of recent calibrations, divided by
-            `compute_loss_unit`, or 0.
         rate_trend: In an entry, the factor by which `rate_factor` has risen since the previous
             calibration. The clip expects that rise again before the next one.
     """
@@ -59,7 +57,6 @@ class Calibration(Struct, frozen=True, array_like=True):
     rate_factor: Annotated[float, Meta(ge=1 / MAX_RATE_FACTOR, le=MAX_RATE_FACTOR)] = 1.0
     min_loss: Annotated[float, Meta(ge=0)] = 0.0
     max_unit: Annotated[float, Meta(ge=0)] = 0.0
-    reference_loss: Annotated[float, Meta(ge=0)] = 0.0
     rate_trend: Annotated[float, Meta(ge=1, le=MAX_RATE_TREND)] = 1.0
 
     def list_hashed_fields(self) -> tuple[object, ...]:
