@@ -14,6 +14,9 @@ It leaves up to 9% too much, and saves about two more absences' time of being na
 
 The clipped part of the moving average now follows the ledger's own account. It would otherwise have counted the clipped part of a surplus as lost weight.
 
+An independent test then paused an honest worker whose gradient was near the clip's limit. Its repayment was clipped, and a fixed job's rule turned the debt into clipped weight, which a continuous job forgets: it passed with 0.87 of that worker.
+Such a job now keeps the debt. `test_a_continuous_job_keeps_a_debt_whose_repayment_is_clipped` shows it.
+
 ## What it costs
 
 On the ledger alone, with the default `decay_rounds`:

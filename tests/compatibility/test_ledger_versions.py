@@ -123,8 +123,8 @@ def test_no_repair_after_the_upgrade_restores_across_an_earlier_set(workspace):
     assert upgrade_count > 10
 
 
-@pytest.mark.parametrize(("return_count", "is_restored"), [(20, False), (400, False), (20, True)])
-def test_a_continuous_job_repays_an_absence_from_before_the_upgrade(return_count, is_restored):
+@pytest.mark.parametrize("case", ["exact", "restored", "cancelled", "outage", "rate"])
+def test_a_continuous_job_repays_an_absence_from_before_the_upgrade(case):
     log = create_continuous_log(4)
     earlier = version4_ledger.create_ledger(log.settings, log.membership)
     with pytest.MonkeyPatch.context() as patch:
@@ -136,16 +136,17 @@ def test_a_continuous_job_repays_an_absence_from_before_the_upgrade(return_count
 
         patch.setattr("tests.progress.logs.advance_ledger", advance_earlier_ledger)
         log.append_rounds(50, rate=1.0)
-        log.append_rounds(200, [2], rate=1.0)
-        log.append_rounds(return_count, rate=1.0)
+        if case == "rate":
+            log.append_amendment("set", overrides={"training.learning_rate": 0.5})
+        log.append_rounds(200, [2, 3] if case == "outage" else [2], rate=1.0)
+        log.append_rounds(400 if case == "cancelled" else 20, rate=1.0)
     log.append_rounds(10, rate=1.0)
-    if is_restored:
+    if case == "restored":
         log.append_amendment("restore", checkpoint_index=256)
     while log.summarize_weights().missing_workers:
         log.append_rounds(10, rate=1.0)
-    if return_count > 200:
-        assert log.summarize_weights().has_unverified_weights
-    else:
+    assert log.summarize_weights().has_unverified_weights == (case != "exact")
+    if case in ("exact", "restored"):
         assert log.compute_shares() == pytest.approx([1] * 4, abs=0.02)
 
 

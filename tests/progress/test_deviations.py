@@ -117,12 +117,24 @@ def test_a_continuous_job_repays_an_absence_and_names_the_worker_until_then(star
     assert log.plan.round <= start + 5 * absent_count + 200 and not log.plan.weight_factors
 
 
+@pytest.mark.parametrize("max_factor", [1.0, 1.07])
+def test_a_continuous_job_keeps_a_debt_whose_repayment_is_clipped(max_factor):
+    log = create_continuous_log(20)
+    log.append_rounds(100, rate=1.0)
+    log.append_rounds(20, [7], rate=1.0)
+    while (summary := log.summarize_weights()).missing_workers or summary.clipped_workers:
+        factors = {i: min(1, max_factor / factor) for i, factor in log.plan.weight_factors.items()}
+        log.append_round(rate=1.0, clip_factors=factors)
+    assert log.compute_shares()[7] > 0.9799
+
+
 def test_a_continuous_job_does_not_count_a_partly_clipped_repayment_as_clipped_weight():
     log = create_continuous_log(30)
     log.append_rounds(200, rate=1.0)
     log.append_rounds(20, [7], rate=1.0)
     while log.plan.round == 220 or log.plan.weight_factors:
-        log.append_round(rate=1.0, clip_factors=dict.fromkeys(log.plan.weight_factors, 0.75))
+        factors = {i: min(1, 1.5 / factor) for i, factor in log.plan.weight_factors.items()}
+        log.append_round(rate=1.0, clip_factors=factors)
     assert not log.summarize_weights().clipped_workers
     assert log.compute_shares()[7] == pytest.approx(1, abs=2e-3)
 

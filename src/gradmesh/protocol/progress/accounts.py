@@ -218,7 +218,7 @@ def record_step(
     accounts["last_round"][is_contributing] = next_round
     accounts["absent_count"] = (accounts["absent_count"] + 1) * is_absent
     share = rate / round_sum.weight
-    factors, clip_factors = _record_factors(accounts, round_sum, planned_indexes)
+    factors, clip_factors = _record_factors(accounts, round_sum, planned_indexes, settings)
     deviations, memory_shares = model.get_deviations()
     decays = np.maximum(1 - factor * model.compute_memory_speeds(), 0)
     if factors or is_absent.any() or deviations.any():
@@ -295,12 +295,16 @@ def _record_rows(
 
 
 def _record_factors(
-    accounts: Table, round_sum: RoundSum, planned_indexes: Container[int]
+    accounts: Table,
+    round_sum: RoundSum,
+    planned_indexes: Container[int],
+    settings: ProtocolSettings,
 ) -> tuple[dict[int, float], dict[int, float]]:
     """Return the weight factors that count, and the clip's. A clip removes a surplus first.
 
     A worker at its limit can never repay, so its debt becomes clipped weight. Otherwise every
-    forecast would fail, and the job would extend its schedule again and again.
+    forecast would fail, and the job would extend its schedule again and again. A continuous job has
+    no extension, and forgets clipped weight, so it keeps the debt.
     """
     factors, clip_factors = {}, dict(round_sum.clip_factors)
     for index, factor in round_sum.weight_factors.items():
@@ -310,6 +314,7 @@ def _record_factors(
             clip_factors[index] = factor * clip_factors.get(index, 1.0)
             surplus = max(0.0, clip_factors[index] - 1)
             lost_surplus = max(0.0, factor - 1 - surplus / _MIN_RETAINED_SURPLUS)
+            lost_surplus *= not settings.is_continuous
             accounts["clipped_rate"][index] += round_sum.rate * lost_surplus
             factors[index] = 1 + surplus + lost_surplus
     return factors, {index: value for index, value in clip_factors.items() if value < 1}

@@ -94,7 +94,8 @@ def record_continuous_step(
     discount_values(accounts["average_deficit"], discount)
     accounts["average_deficit"] += discount * parts.is_absent
     for index, factor in round_sum.weight_factors.items():
-        accounts["average_deficit"][index] += discount * LOSS_DEVIATION_FACTOR * abs(factor - 1)
+        change = max(1 - factor, factor * round_sum.clip_factors.get(index, 1.0) - 1, 0.0)
+        accounts["average_deficit"][index] += discount * LOSS_DEVIATION_FACTOR * change
     accounts["average_deficit"][accounts["step_count"] <= parts.is_contributing] = 1 - discount
     # The clipped part of the rate is a moving average too, because the job has no end.
     fractions = previous.accounts["clipped_rate"] / (previous.scheduled_rate or 1.0)

@@ -16,7 +16,10 @@ from gradmesh.protocol.progress.repayment import RepaymentPlanner
 from gradmesh.protocol.progress.retention import Snapshot
 from gradmesh.protocol.progress.schedule import compute_factor, is_last_part
 from gradmesh.protocol.progress.tables import Flags, copy_table
-from gradmesh.protocol.progress.version4.conversion import convert_continuous_debts
+from gradmesh.protocol.progress.version4.conversion import (
+    convert_continuous_debts,
+    has_inexact_debts,
+)
 from gradmesh.protocol.wire.actions import Log
 from gradmesh.protocol.wire.entries import Header, RoundSum
 from gradmesh.protocol.wire.masks import encode_mask, pack_mask, unpack_mask
@@ -436,10 +439,7 @@ class _TransitionBuilder:
         ledger.round += 1
         ledger.model_number += 1
         if settings.is_continuous and not ledger.model.memory_shares:
-            accounts = ledger.model.accounts
-            ledger.has_unverified_weights |= bool(
-                accounts["missed_count"][accounts["debt"] == 0].any()
-            )
+            ledger.has_unverified_weights |= has_inexact_debts(ledger)
             ledger.model = convert_continuous_debts(ledger.model, workers)
         model = record_step(
             ledger.model, workers, parts, round_sum, ledger.round, settings, ledger.weight_factors

@@ -61,6 +61,16 @@ def convert_continuous_debts(model: ModelProgress, workers: Table) -> ModelProgr
     return replace(model, account_bytes=table.tobytes(), memory_shares=tuple(shares.tolist()))
 
 
+def has_inexact_debts(ledger: Ledger) -> bool:
+    """Return whether `convert_continuous_debts` must guess the share of a missed step.
+
+    An amendment may have changed the rate or the members, and two absences may have overlapped.
+    """
+    debts = ledger.model.accounts["debt"][ledger.model.accounts["missed_count"] > 0]
+    is_exact = len(debts) == 1 and debts[0] > 0 and not ledger.membership_version
+    return len(debts) > 0 and not is_exact
+
+
 def _convert_model(model: accounts.ModelProgress) -> ModelProgress:
     table = _copy_columns(model.accounts, ACCOUNT_TYPE)
     # That column has a quarter of each absence.
