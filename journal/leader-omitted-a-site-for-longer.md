@@ -14,9 +14,9 @@ Simulated, with 24 workers in four sites:
 | Entries until a leader that omits a site is replaced | 15 | 8 |
 | The same after that site's outage of 20 s | 15 | 2 |
 | An honest leader, six seeds: elections after a return | 0 | 0 |
-| The eight rounds after that return, in seconds | 14.0 to 15.9 | 14.1 to 15.3 |
+| The eight rounds after that return, in seconds | 14.1 to 16.1 | 14.1 to 15.4 |
 
-**Cost.** A return starts one or two more terms. If the requests reach the leader between its close and its entry, an election follows, as in 0.6.0. That happened in one of two runs with 48 workers.
+**Cost.** A return starts one or two more terms. If the requests reach the leader between its close and its entry, an election follows, as in 0.6.0. One of two runs with 48 workers had an election, which I did not trace.
 
 **Not built.** A second kind of request, which only a current worker signs, needs a new signed message. A worker that forgets its requests while it catches up could be kept from asking by a leader that sends only headers.
 

@@ -85,7 +85,7 @@ These runs alternated on one set of machines with three cores each. "After" is 1
 | After | 45.0, 42.5, 40.6 | 0.09870, 0.09890, 0.09909. The last two miss the target |
 | `gloo` | 110.9, 76.6 | 0.09875, 0.09875 |
 
-**The time to the target has not improved.** The 26 rounds are 8% faster, but the loss is 0.00025 higher, which is worth about as many rounds. Late workers now read less, and the last six rounds have late totals. I did not separate those causes.
+**The time to the target has not improved.** The 26 rounds are 8% faster, but the loss is 0.00025 higher, which is worth about as many rounds. Late workers now read less, and the last six rounds have late totals. [A model](loss-of-the-faster-rounds.md) of those causes explains a third of that rise.
 The ratio to `gloo` is 1.7 for the fastest runs that reached the target, and 2.5 for its slower one. The goal was 3.
 
 A job this short needs fresh totals in 20 of its 26 rounds, so each waits for the slowest machine. In one traced run, a machine that had lost 56% of its cores to the host closed 12 of 19 rounds, itself or as a head.
