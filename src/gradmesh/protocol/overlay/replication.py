@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Callable, Collection
+from dataclasses import dataclass
 from functools import partial
 from typing import NamedTuple, cast
 
@@ -18,8 +19,11 @@ from gradmesh.protocol.wire.records import Store
 
 # A worker on a narrow link gets a batch again from each new parent, until one has arrived whole.
 MAX_BATCH_COUNT = 16
-# A large entry gets this many link timeouts to arrive through the tree of a site.
-_LOCAL_WAIT_TIMEOUTS = 3
+# A large entry gets this many link timeouts to arrive through the tree of a site. It gets more if
+# the worker has a parent there, because a second transfer on a narrow link would delay the first.
+_LOCAL_WAIT_TIMEOUTS, _LOCAL_PARENT_WAIT_TIMEOUTS = 3, 20
+# A batch of a large model may take this fraction of a link timeout longer than the fastest one.
+_MAX_BATCH_DELAY_TIMEOUTS = 0.25
 
 
 class _Batch(NamedTuple):
@@ -28,6 +32,26 @@ class _Batch(NamedTuple):
     peer_head: EntryId
     last_index: int
     is_extension: bool = False
+
+
+@dataclass(slots=True)
+class _BatchLimit:
+    """A slow start for one link, whose probes and whose peer's subtree wait behind each batch.
+
+    Attributes:
+        requested_at: When the peer reported its head for the latest batch.
+        fraction: The size of that batch, relative to `MIN_CHUNK_BYTES`.
+    """
+
+    requested_at: float
+    fraction: float = 1 / MAX_BATCH_COUNT
+    min_seconds: float = math.inf
+
+    def update_fraction(self, now: float, max_delay_seconds: float) -> None:
+        self.min_seconds = min(self.min_seconds, seconds := now - self.requested_at)
+        factor = 2.0 if seconds <= self.min_seconds + max_delay_seconds else 0.5
+        self.fraction = min(max(factor * self.fraction, 1 / MAX_BATCH_COUNT), 1.0)
+        self.requested_at = now
 
 
 def try_read_entries(store: Store, items: list[LogItem]) -> tuple[Entry, ...]:
@@ -74,7 +98,9 @@ class Replicator:
         self._reading_links: set[Link] = set()
         self._announced_indexes: dict[Link, int] = {}
         self._selected_times: dict[Link, float] = {}
+        self._batch_limits: dict[Link, _BatchLimit] = {}
         self._source_head = log.head
+        self._source_parent: Link | None = None
         self._remote_wait = log.head, math.inf
         self.source: Link | None = None
 
@@ -93,9 +119,12 @@ class Replicator:
         if not remote or self._remote_wait[0] != head:
             self._remote_wait = head, math.inf
         # The workers of a site install a checkpoint together, and its entries follow.
-        if remote and (previous not in remote or head == self._log.base):
+        is_outdated = head == self._log.base or parent is not self._source_parent
+        if remote and (previous not in remote or is_outdated):
             self._remote_wait = head, min(self._remote_wait[1], now)
-            if now < self._remote_wait[1] + _LOCAL_WAIT_TIMEOUTS * links.timeout_seconds:
+            has_local_parent = parent and not router.is_costly(parent)
+            timeouts = _LOCAL_PARENT_WAIT_TIMEOUTS if has_local_parent else _LOCAL_WAIT_TIMEOUTS
+            if now < self._remote_wait[1] + timeouts * links.timeout_seconds:
                 candidates = [link for link in candidates if link not in remote]
         if previous and previous in candidates:
             if head != self._source_head:
@@ -106,7 +135,7 @@ class Replicator:
         times = self._selected_times
         self.source = min(candidates, key=lambda link: times.get(link, -math.inf), default=None)
         if self.source:
-            times[self.source], self._source_head = now, head
+            times[self.source], self._source_head, self._source_parent = now, head, parent
         if self.source is not previous:
             links.mark_due(filter(None, [previous, self.source]))
 
@@ -133,7 +162,7 @@ class Replicator:
         if is_before_base:
             return
         if (index := self._find_shared_index(link)) is not None:
-            items = self._select_items(index)
+            items = self._select_items(index) if may_extend else self._select_batch(link, index)
             self._announced_indexes[link] = items[-1].id.index
             if (
                 entry
@@ -195,14 +224,24 @@ class Replicator:
             return None if is_ahead and link.count_pending_messages("entries") else link.head.index
         return max(log.base.index, min(link.committed_index, last_index - 1))
 
-    def _select_items(self, index: int) -> list[LogItem]:
+    def _select_batch(self, link: Link, index: int) -> list[LogItem]:
+        if limit := self._batch_limits.pop(link, None):
+            max_delay_seconds = _MAX_BATCH_DELAY_TIMEOUTS * self._links.timeout_seconds
+            limit.update_fraction(link.heard_at, max_delay_seconds)
+        limit = limit or _BatchLimit(link.heard_at)
+        items = self._select_items(index, limit.fraction)
+        if items[-1].id != self._log.public_head:
+            self._batch_limits[link] = limit
+        return items
+
+    def _select_items(self, index: int, size_fraction: float = 1.0) -> list[LogItem]:
         log, last_index = self._log, self._log.public_head.index
         items = [log.get_item(index + 1)]
         byte_count = items[0].byte_count
         for item in map(
             log.get_item, range(index + 2, min(last_index, index + MAX_BATCH_COUNT) + 1)
         ):
-            if (byte_count := byte_count + item.byte_count) >= MIN_CHUNK_BYTES:
+            if (byte_count := byte_count + item.byte_count) >= size_fraction * MIN_CHUNK_BYTES:
                 break
             items.append(item)
         return items

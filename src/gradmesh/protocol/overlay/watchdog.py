@@ -40,7 +40,7 @@ class Watchdog:
         self._timeouts = timeouts
         self._network = network
         self._omission_count = self._entry_count = self._omitted_mask = 0
-        self._has_timed_out = False
+        self._has_timed_out = self._had_omitted_requesters = False
         self._stranded_masks = deque([0], maxlen=_STRANDED_TICK_COUNT)
         self._suspected_at = self._behind_at = -math.inf
         self._behind_key: object = None
@@ -75,7 +75,10 @@ class Watchdog:
             if has_pushed and required_mask >> self._index & 1:
                 self._router.suspect_parent(has_omitted=True)
         is_faulty = self._entry_count > 2 * self._network.reroute_rounds + _SPARE_ENTRY_COUNT
-        is_faulty |= self._has_omitted_requesters()
+        # The leader may have closed this round before it had the requests.
+        has_omitted = self._has_omitted_requesters()
+        is_faulty |= has_omitted and self._had_omitted_requesters
+        self._had_omitted_requesters = has_omitted
         if self._omission_count >= _OMISSIONS_PER_LEVEL * max(1, len(self._router.path or ()) - 1):
             self._omission_count = 0
             is_faulty |= not self._router.suspect_parent(has_omitted=True)

@@ -19,6 +19,9 @@ from gradmesh.protocol.wire.masks import create_mask, list_indexes
 DEADLINE_FACTOR = 2
 # A worker that keeps up by repeating its total needs this much longer for a fresh one.
 _FRESH_DEADLINE_FACTOR = 6
+# A returned site that is later than the slack gets this multiple of the others' time. Its subtree
+# is only a claim, so only these of its late rounds in a term wait that long.
+_RETURN_FACTOR, _RETURN_WAIT_ORDINALS = 3, [2 * 4**exponent for exponent in range(8)]
 # The fraction of the job's time that a parent may spend on pauses of punctual workers.
 _SLACK_FRACTION = 0.05
 
@@ -125,6 +128,7 @@ class RoundDeadline:
         self._network = inbox.context.settings.network
         self._slack = Slack(inbox.context)
         self._closed_at = self._previous_seconds = math.inf
+        self._missed_count, self._has_returned_site = 0, False
         self._pace_deadline = inbox.started_at + self._network.liveness_timeout_seconds
         self.start_round()
 
@@ -141,6 +145,7 @@ class RoundDeadline:
         own = self._inbox.find_arrival(1 << context.roster.get_leader(context.term), 1)
         self._slack.record_round(self._inbox.started_at, self._reported_at, now)
         closed_at, self._closed_at = self._closed_at, now
+        self._missed_count += self._has_returned_site
         self._previous_seconds = now - self._inbox.started_at
         return max(0.0, min(max(self._reported_at, own.time if own else now), now) - closed_at)
 
@@ -151,10 +156,13 @@ class RoundDeadline:
         absent_mask = context.roster.mask & ~(context.contributor_mask | inbox.answered_mask)
         returned_mask = absent_mask & subtree.connected_mask & ~subtree.lagging_mask
         is_site = returned_mask.bit_count() > context.roster.attacker_count
-        if context.has_large_vectors and is_site and self._sufficient_at < math.inf:
+        self._has_returned_site = context.has_large_vectors and is_site
+        if self._has_returned_site and self._sufficient_at < math.inf:
             # A site that has caught up began late, and would stay that late in every round.
             seconds = min(self._slack.seconds, self._network.link_timeout_seconds / 2)
             deadline = max(deadline, self._sufficient_at + seconds)
+            if self._missed_count + 1 in _RETURN_WAIT_ORDINALS:
+                deadline = max(deadline, scale_time(inbox, self._sufficient_at, _RETURN_FACTOR))
         mask = subtree.rejoining_mask & context.roster.mask
         is_rejoining = mask and mask & ~inbox.find_workers_with_totals()
         return max(deadline, self._pace_deadline) if is_rejoining else deadline
