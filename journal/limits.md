@@ -11,7 +11,7 @@ No published round fell in any run, no audit failed, and the workers of every jo
 | [The history's syncs blocked the event loop](history-blocked-the-loop.md) | Fixed |
 | [A restarted worker kept the memory of its catch-up](idle-blocks.md) | Fixed |
 | [One narrow site got every copy](narrow-site.md) | Fixed |
-| A site that has been left out never returns if an entry takes longer on its link than the others' round | [Open](narrow-site.md) |
+| A site that has been left out never returns if an entry takes longer on its link than the others' round | [Fixed later](narrow-site.md#a-site-that-has-been-left-out) |
 | With slow state disks or narrow links, `status` blamed only processors and shards | Its sentence now lists those causes too. It cannot tell them apart |
 
 ## An hour of a continuous 40M job

@@ -40,8 +40,20 @@ The first row includes the rounds before the site was named. The machine was bus
 **Cost.** A site that returns counts as narrow for a round or two. `benchmarks.faults.fault_costs cut slow --seeds 1 2` takes 0.5% longer, and its slowest round 3.49 s instead of 3.33 in one seed.
 A co-signer that withholds its signature while a site is narrow costs a liveness timeout in each round.
 
-**Open.** A site that has once been left out never returns if an entry takes longer on its link than a round of the others. In the simulation of six sites, that still happened in one of three runs, in the first rounds.
-Its request to rejoin only lengthens rounds to 0.4 s. The leader could wait for more than `f` such workers. But a subtree is only a claim, so one attacker could then add a start timeout to every round,
-and a site that returns on a fast link would stop the job while it catches up. I did not build it.
+## A site that has been left out
 
-**Tests.** `tests/protocol/test_one_narrow_site.py`, with a strict expected failure for the open part.
+It never returned if an entry took longer on its link than a round of the others. Its request to rejoin only lengthens rounds to 0.4 s.
+The first attempt stopped at two objections: a subtree is only a claim, so one attacker could add a start timeout to every round, and a site on a fast link would stop the job while it catches up.
+
+**Fix.** A worker signs a request once its backlog has not fallen in three consecutive samples, a liveness timeout or more apart. It renews that until it has caught up. While more than `f` connected workers have one, a round waits up to a start timeout for them.
+A site that gains never asks. Nor does one whose entry takes half of a start timeout, because the wait would not help. The backlog counts up to a certified header, so a parent that only omits pushes causes no request.
+
+On real processes, that alone failed. With 1.2 Mbit/s, the missed entries filled the link, so each new term's dials timed out. The site then requested a view change, at which the leader hands over, and every second round began a term.
+So a worker that is two entries behind now requests one for a lost path only after half of a start timeout. That delays a failover which needs its request.
+
+Simulated, with entries of 2 s and rounds of 0.5 s, the site asked 9 s after its return, and was in a step after 57 s. Real, with 7 of 21 workers behind 1.5 Mbit/s, entries of 0.5 s and rounds of 0.26 s, it had caught up 43 s after an outage of 10 s. The job made one step in 28 s of those.
+
+**Cost.** The job took 4 steps in 45 s of that time, and then ran at the site's pace of 5 s, as it does for a narrow site that was never absent. A returned worker's weight ranks above the others' speed.
+A tampered head can cause such waits by delaying its site's entries, as it can by delaying their sums.
+
+**Tests.** `tests/protocol/test_one_narrow_site.py`. Its former expected failure allowed 30 s, which only a job that stops within 2 s of the return could meet. The limit now follows from the backlog when the wait begins.

@@ -32,7 +32,10 @@ Seconds from the return until a step has the median worker and the last one. Eac
 | | Before | After |
 |---|---|---|
 | Simulated, 20 of 46 workers, a checkpoint of 380 MB and 12 entries of 15 MB: `python -m benchmarks.faults.site_return --site-workers 20` | 196; 211. That log is shorter than a real one, so the site started again | 13; 16 |
+| The same for 150 of 338 workers, of which 7 are down | Not run | 15; 15. The slowest round took 3.0 s, and the median one 2.4 s |
 | Real processes, 9 of 22 workers on four busy cores, each with 100 Mbit/s, a checkpoint of 14 MB and 30 entries of 1 MB | 87; 87. One worker sent 722 MB | 26; 30. At most 205 MB |
+
+In a second real run, the entries had arrived after 18 s, at the rate of two copies. The site then needed 10 to 16 s more to be in a step, which [the next fix](missed-batches.md) addresses.
 
 **Cost.** Half of a site's workers are now sources, and a slow one delays its subtree's checkpoint. One that damages stripes costs its subtree a second download, and honest workers below it are logged as having a damaged copy.
 One that withholds entries costs 1.5 liveness timeouts, after which its subtree has the former speed.

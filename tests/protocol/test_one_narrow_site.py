@@ -8,6 +8,7 @@ from gradmesh.simulation.scenario import Timing
 from gradmesh.simulation.weight_test import create_topology, create_weight_test
 from tests.protocol.cluster import (
     apply_fault,
+    count_rounds,
     find_leader,
     find_newest_node,
     list_events,
@@ -74,15 +75,50 @@ def test_the_cosigner_of_the_site_signs_if_one_in_each_term_withholds_its_signat
     assert len(set(list_events(simulator, "election")) - elections) <= 1
 
 
-@pytest.mark.xfail(strict=True, reason="the others' rounds are faster than its link")
-def test_a_site_rejoins_although_an_entry_takes_longer_than_a_round_of_the_others():
+def end_outage(monkeypatch, indexes, vector_seconds):
+    """The others' rounds take 0.5 s. Sizes are scaled only after a batch has been formed."""
+    monkeypatch.setattr("gradmesh.protocol.overlay.replication.MIN_CHUNK_BYTES", 1)
+    monkeypatch.setattr("gradmesh.protocol.overlay.links.MIN_CHUNK_BYTES", 1)
     settings = create_large_settings(1000, start_timeout_seconds=10)
     timing = Timing(round_seconds=0.5, jitter=0.1)
     scenario = create_weight_test(settings, create_topology([5] * 4), timing=timing)
-    simulator = SlowLinkSimulator(scenario, NARROW_INDEXES)
+    simulator = SlowLinkSimulator(scenario, indexes)
     simulator.queue.run_for(3)
-    simulator.limit_links(vector_seconds=2)
-    apply_fault(simulator, Partition(workers=tuple(NARROW_INDEXES)), 4)
-    omissions = simulator.omitted_workers
+    simulator.limit_links(vector_seconds)
+    apply_fault(simulator, Partition(workers=tuple(indexes)), 4)
+    return simulator
 
-    run_until(simulator, lambda: not omissions[max(omissions)], timeout_seconds=30)
+
+def test_a_site_rejoins_although_an_entry_takes_longer_than_a_round_of_the_others(monkeypatch):
+    simulator = end_outage(monkeypatch, NARROW_INDEXES, vector_seconds=2)
+    omissions, elections = simulator.omitted_workers, set(list_events(simulator, "election"))
+    run_until(simulator, lambda: find_newest_node(simulator).wait_reason == "catch_up", 15)
+    heads = [worker.node.log.head.index for worker in simulator.workers.values()]
+
+    # The job takes one step in each start timeout meanwhile, and then one round with the site.
+    timeout_seconds = (max(heads) - min(heads)) / (1 / 2 - 1 / 10) + 10
+    run_until(simulator, lambda: not omissions[max(omissions)], timeout_seconds)
+
+    assert set(list_events(simulator, "election")) == elections
+
+
+@pytest.mark.parametrize(("indexes", "vector_seconds"), [([19], 2), (NARROW_INDEXES, 6)])
+def test_no_round_waits_for_f_workers_or_for_a_link_that_is_too_slow(
+    indexes, vector_seconds, monkeypatch
+):
+    simulator = end_outage(monkeypatch, indexes, vector_seconds)
+    assert count_rounds(simulator, 32) > 40
+
+
+def test_a_site_that_is_behind_requests_a_view_change_only_after_a_long_loss_of_its_path(
+    monkeypatch,
+):
+    simulator = end_outage(monkeypatch, NARROW_INDEXES, vector_seconds=2)
+    simulator.queue.run_for(4)
+    elections = [simulator.workers[index].node.election for index in NARROW_INDEXES]
+    simulator.inject_fault(Partition(workers=tuple(NARROW_INDEXES)))
+
+    simulator.queue.run_for(4)
+    assert not any(election.proposed_term for election in elections)
+    simulator.queue.run_for(5)
+    assert all(election.proposed_term for election in elections)

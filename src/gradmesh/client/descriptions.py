@@ -38,6 +38,10 @@ _WAIT_DESCRIPTIONS = {
         "and no connected worker has sent an intact one. Start any absent worker, or choose "
         "another round from `gradmesh checkpoints`, and run `gradmesh restore`."
     ),
+    "catch_up": (
+        "waiting for workers that have returned: they would fall further behind at the others' "
+        "pace. Check the link to their site, or stop them."
+    ),
     "rows": (
         "waiting for rows: no connected worker has any within data.window and data.label_delay."
         "{absent} Deliver labelled files, or change those keys with `gradmesh set`."

@@ -20,6 +20,7 @@ from gradmesh.protocol.overlay.rejoining import CatchUpMonitor, NewestHeader, Re
 from gradmesh.protocol.overlay.replication import Replicator
 from gradmesh.protocol.overlay.stripes import StripeExchange
 from gradmesh.protocol.overlay.timeouts import Timeouts
+from gradmesh.protocol.overlay.wait_requests import WaitRequests
 from gradmesh.protocol.progress.completion import Completion
 from gradmesh.protocol.progress.job_log import JobLog
 from gradmesh.protocol.progress.job_state import JobState
@@ -76,6 +77,7 @@ class Components:
         self.voter = Voter(job_log, condition, incarnation, membership.version, loss)
         self.discovery = Discovery(index, membership, links)
         self.notices = NoticeBoard(index, signer)
+        self.wait_requests = WaitRequests(self.notices)
         self.completion = Completion(job_log, store, files, self.notices, network, emit)
         self.timeouts, self.rejoin = Timeouts(network), RejoinRequest(network)
         self.catch_up, self.newest = CatchUpMonitor(), NewestHeader(self.log, verifier)

@@ -50,7 +50,7 @@ class RoundKeeper:
         self.progressed_at, self.needs_routes = now, True
         self.fetch_key: object = None
         self._handover: TermCertificate | None = None
-        self._handover_at = math.inf
+        self._handover_at, self._had_path_at = math.inf, -math.inf
         # An earlier process may have led this term, so this one does not.
         self._start_term(now, may_lead=False)
         parts.election.awaits_starts = self.roles.inbox.context.has_large_vectors
@@ -151,7 +151,7 @@ class RoundKeeper:
             if router.parent and router.parent not in parts.links.live_links:
                 router.parent.needs_probe |= router.parent.asked_at == math.inf
             proposed_term = election.proposed_term
-            election.check_path(router.path is not None or parts.is_final, present_mask, now)
+            election.check_path(self._has_recent_path(now) or parts.is_final, present_mask, now)
             if election.proposed_term and not proposed_term:
                 router.prepare_term(election.proposed_term, present_mask & ~(1 << election.leader))
             self.follow_term(now)
@@ -219,6 +219,17 @@ class RoundKeeper:
             parts.voter.cast_vote(context.term, context.head, contribution, reports)
         parts.voter.release_votes(roles.inbox, now)
         roles.poll(self.subtree, self.progressed_at, now)
+
+    def _has_recent_path(self, now: float) -> bool:
+        """The entries that a worker has missed can fill its link, so that its dials time out.
+
+        Its request for a view change would start another term, with further dials.
+        """
+        parts, has_path = self._parts, self.roles.router.path is not None
+        self._had_path_at = now if has_path else self._had_path_at
+        newest, seconds = parts.newest.signed, parts.settings.network.start_timeout_seconds / 2
+        is_behind = newest is not None and newest.id.index > parts.log.head.index + 1
+        return has_path or (is_behind and now < self._had_path_at + seconds)
 
     def _update_catch_up_tree(self, now: float) -> None:
         router, head, newest = self.roles.router, self._parts.log.head, self._parts.newest.signed

@@ -31,6 +31,7 @@ class Ticker:
         if roles.router.parent:
             parts.training.time_transfers(roles.router.parent, tick_seconds)
         self._update_catch_up(now)
+        self._update_wait_requests(now)
         self._rounds.delete_checkpoints(now)
         parts.files.scrub_checkpoints(now)
         is_silent = now >= self._rounds.progressed_at + network.liveness_timeout_seconds
@@ -43,7 +44,7 @@ class Ticker:
             now,
         )
         # `reachable_mask` grows by a hop in each tick, so a long round must not start a search.
-        is_slow = parts.waits.state.wait_reason in (None, "gradients", "stragglers")
+        is_slow = parts.waits.state.wait_reason in (None, "gradients", "stragglers", "catch_up")
         roles.update_narrow_sites(parts.waits.slow_mask)
         if is_silent:
             # A push through a second parent would cost all workers the round.
@@ -81,6 +82,19 @@ class Ticker:
             is_fetching_base=follower.is_fetching_base,
             has_entries=parts.log.head != parts.log.base,
         )
+
+    def _update_wait_requests(self, now: float) -> None:
+        parts, roles, network = self._parts, self._rounds.roles, self._parts.settings.network
+        index, newest, backlog = parts.replica.index, parts.newest.signed, 0
+        is_able = parts.training.can_answer_within(network.liveness_timeout_seconds)
+        if newest and is_able and not roles.inbox.context.contributor_mask >> parts.index & 1:
+            backlog = max(newest.id.index, parts.log.head.index) - index
+        is_fetching_base = self._rounds.follower.is_fetching_base
+        parts.wait_requests.update_state(
+            index, backlog, network, now, is_fetching_base=is_fetching_base
+        )
+        if roles.leader:
+            roles.leader.set_behind_mask(parts.wait_requests.mask)
 
     def _check_progress(self, now: float) -> None:
         parts, network = self._parts, self._parts.settings.network

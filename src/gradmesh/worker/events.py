@@ -16,6 +16,7 @@ _WAIT_MESSAGES: dict[WaitReason | None, str] = {
     "start": "not all members have started",
     "recovery": "absent workers may have newer rounds; `gradmesh status` names them",
     "restart": "an underweighted worker may be restarting",
+    "catch_up": "many workers that have returned are catching up",
     "rows": "no connected worker has rows",
 }
 

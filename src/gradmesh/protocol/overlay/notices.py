@@ -21,36 +21,47 @@ from gradmesh.protocol.wire.status import Finding
 
 
 class NoticeBoard:
-    """Holds each worker's latest finding and latest other notice. `revision` rises with each."""
+    """Holds each worker's latest finding, wait request and state. `revision` rises with each."""
 
     def __init__(self, index: int, signer: Signer) -> None:
         self._index = index
         self._signer = signer
-        self._notices: dict[tuple[int, bool], tuple[Notice, Envelope]] = {}
+        self._notices: dict[tuple[int, str], tuple[Notice, Envelope]] = {}
         self.own_kind: NoticeKind = "restarted"
         self.envelopes: frozenset[Envelope] = frozenset()
-        self.revision = 0
+        self.revision = self._request_mask = 0
 
     def announce_finding(self, sequence: int, message: str) -> None:
         self._add_own_notice(Notice("lost_commits", sequence, message[:MAX_NOTICE_LENGTH]))
 
     def announce_state(self, kind: NoticeKind) -> None:
-        self.own_kind, held = kind, self._notices.get((self._index, False))
+        self.own_kind, held = kind, self._notices.get((self._index, "state"))
         if held is None or held[0].kind != kind:
             self._add_own_notice(Notice(kind, held[0].sequence + 1 if held else 0))
+
+    def announce_wait_request(self) -> None:
+        held = self._notices.get((self._index, "behind"))
+        self._add_own_notice(Notice("behind", held[0].sequence + 1 if held else 0))
+
+    def take_wait_requests(self) -> int:
+        """Return the mask of the workers whose requests have arrived since the previous call."""
+        mask, self._request_mask = self._request_mask, 0
+        return mask
 
     def receive_notices(self, envelopes: Iterable[Envelope]) -> None:
         for envelope in envelopes:
             # This worker may not know the signer yet, or no longer.
             with suppress(ValueError):
                 notice = decode_statement(envelope.content, Notice)
-                held = self._notices.get(key := (envelope.index, notice.kind == "lost_commits"))
+                slot = notice.kind if notice.kind in ("lost_commits", "behind") else "state"
+                held = self._notices.get(key := (envelope.index, slot))
                 if held is None or notice.sequence > held[0].sequence:
                     verify_envelopes(self._signer, [envelope], Notice)
                     self._notices[key] = notice, envelope
                     self.envelopes ^= {envelope, *(held[1:] if held else ())}
                     self.revision += 1
-        if (own := self._notices.get((self._index, False))) and own[0].kind != self.own_kind:
+                    self._request_mask |= (slot == "behind") << envelope.index
+        if (own := self._notices.get((self._index, "state"))) and own[0].kind != self.own_kind:
             self.announce_state(self.own_kind)
 
     def _add_own_notice(self, notice: Notice) -> None:

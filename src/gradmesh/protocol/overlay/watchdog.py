@@ -92,7 +92,7 @@ class Watchdog:
             # The next parent is not responsible for the time without one.
             self._suspected_at = now
             return
-        if parent.state.wait_reason in ("start", "recovery"):
+        if parent.state.wait_reason in ("start", "recovery", "catch_up"):
             seconds += self._network.start_timeout_seconds
         elif parent.state.wait_reason == "restart" or parent.state.is_behind:
             seconds += self._network.work_timeout_seconds

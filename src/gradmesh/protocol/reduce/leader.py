@@ -78,7 +78,7 @@ class Leader:
         self._cosigners = context.roster.list_cosigners(context.term)
         self._round_deadline = RoundDeadline(inbox, links)
         self._late_masks = deque[int](maxlen=_LATE_ROUND_COUNT)
-        self._narrow_mask = self._spare_mask = 0
+        self._narrow_mask = self._spare_mask = self._behind_mask = 0
         self._slow_masks = deque([0], maxlen=_LATE_ROUND_COUNT)
         self._missed_mask = self._returned_count = 0
         self.start_round()
@@ -99,6 +99,11 @@ class Leader:
         self._narrow_mask = mask
         if not self._late_masks:
             self._late_masks.append(mask)
+
+    def set_behind_mask(self, mask: int) -> None:
+        """Those workers have signed that they fall further behind at the rounds' pace."""
+        if mask != self._behind_mask:
+            self._behind_mask, self._polled_state = mask, None
 
     def can_certify(self, connected_mask: int) -> bool:
         """Return whether a quorum and enough co-signers are connected."""
@@ -203,6 +208,12 @@ class Leader:
         if absent_mask and now < progressed_at + seconds:
             self.wait_reason = "start" if self._absent_mask else "restart"
             return progressed_at + seconds
+        behind_mask = self._behind_mask & subtree.connected_mask & context.roster.mask
+        behind_count = (behind_mask & ~self._inbox.answered_mask).bit_count()
+        limit = progressed_at + network.start_timeout_seconds
+        if 0 < context.roster.attacker_count < behind_count and now < limit:
+            self.wait_reason = "catch_up"
+            return limit
         self.wait_reason = "gradients"
         if not context.needs_totals:
             return -math.inf if self._needs_no_op(votes) else math.inf

@@ -27,7 +27,7 @@ _MAX_CONTROL_BYTES = 2**25
 
 Path = Annotated[tuple[WorkerIndex, ...], PER_WORKER] | None
 InputOrdinal = Annotated[int, Meta(ge=0, lt=(MAX_EARLY_INPUTS + 1) * MAX_WORKER_COUNT)]
-NoticeKind = Literal["diverged", "failed", "restarted", "finished", "lost_commits"]
+NoticeKind = Literal["diverged", "failed", "restarted", "finished", "lost_commits", "behind"]
 
 
 class PrematureMessageError(Exception):
@@ -43,7 +43,7 @@ class ViewChange(Struct, frozen=True, array_like=True):
 
 
 class Notice(Struct, frozen=True, array_like=True):
-    """Reports a failure of its signer, or its end. A higher `sequence` replaces a lower one."""
+    """Reports its signer's failure, end or backlog. A higher `sequence` replaces a lower one."""
 
     kind: NoticeKind
     sequence: Count

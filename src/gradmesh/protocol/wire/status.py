@@ -11,7 +11,15 @@ WorkerStateName = Literal["recovering", "training", "unreachable", "stopped", "f
 # gradients of most workers, or the step; the last few gradients; a worker that may be restarting;
 # an intact copy of a restored checkpoint; a worker whose shard has rows.
 WaitReason = Literal[
-    "quorum", "start", "recovery", "gradients", "stragglers", "restart", "checkpoint", "rows"
+    "quorum",
+    "start",
+    "recovery",
+    "gradients",
+    "stragglers",
+    "restart",
+    "checkpoint",
+    "rows",
+    "catch_up",
 ]
 # From the least to the most severe.
 Verdict = Literal["passed", "incomplete", "failed"]
