@@ -23,7 +23,7 @@ from tests.protocol.cluster import (
     run_simulator,
     run_to_position,
 )
-from tests.protocol.slow_jobs import create_kill, create_training, get_model
+from tests.protocol.slow_jobs import create_kill, create_restart, create_training, get_model
 
 ROUNDS, WORKER_COUNT = 60, 4
 
@@ -122,3 +122,11 @@ def test_a_restore_gives_the_fault_free_model():
     expected, simulator = (run_simulator("flat", faults=item, **options) for item in ([], kills))
     np.testing.assert_allclose(get_model(simulator), get_model(expected), rtol=1e-6)
     assert 0 < get_final_state(simulator).ledger.extension_rounds < 150
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no disk has the previous model")
+def test_a_restart_of_all_workers_gives_the_fault_free_model():
+    restart, training = create_restart(6, 0.5), replace(create_training(30), learning_rate=1.0)
+    options = {"settings": create_overlap_settings(30), "training": training}
+    expected, actual = (run_simulator("flat", faults=item, **options) for item in ([], [restart]))
+    np.testing.assert_allclose(get_model(actual), get_model(expected), rtol=0.02)
