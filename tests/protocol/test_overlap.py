@@ -23,7 +23,7 @@ from tests.protocol.cluster import (
     run_simulator,
     run_to_position,
 )
-from tests.protocol.slow_jobs import create_kill, create_restart, create_training, get_model
+from tests.protocol.slow_jobs import create_kill, create_training, get_model
 
 ROUNDS, WORKER_COUNT = 60, 4
 
@@ -125,8 +125,9 @@ def test_a_restore_gives_the_fault_free_model():
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="no disk has the previous model")
-def test_a_restart_of_all_workers_gives_the_fault_free_model():
-    restart, training = create_restart(6, 0.5), replace(create_training(30), learning_rate=1.0)
-    options = {"settings": create_overlap_settings(30), "training": training}
-    expected, actual = (run_simulator("flat", faults=item, **options) for item in ([], [restart]))
-    np.testing.assert_allclose(get_model(actual), get_model(expected), rtol=0.02)
+def test_a_restore_gives_the_fault_free_model_of_20_workers():
+    kill, training = create_kill(3, 0.3, 0.5), create_training(20, "adam")
+    options = {"settings": create_overlap_settings(20), "training": training}
+    topology = create_topology([20])
+    expected, actual = (run_simulator(topology, faults=item, **options) for item in ([], [kill]))
+    np.testing.assert_allclose(get_model(actual), get_model(expected), rtol=1e-6)

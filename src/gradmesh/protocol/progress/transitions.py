@@ -361,13 +361,21 @@ class _TransitionBuilder:
         ledger.restore_indexes = tuple(indexes)
 
     def _find_aligned_checkpoint(self) -> int | None:
-        """Return None until a periodic checkpoint is aligned, as in a job that was large."""
-        ledger, snapshots = self._ledger, self._snapshots
-        if not (self._aligns_checkpoints() and _is_aligned(snapshots[ledger.periodic_index].model)):
+        """Return None if its restore may be impossible where that of the parent entry is not."""
+        ledger, snapshots, accounts = self._ledger, self._snapshots, self._ledger.model.accounts
+        is_limited = not ledger.is_strict or self._settings.max_repair_ratio is not None
+        # A job that was large has no recent one.
+        is_recent = _is_aligned(snapshots[ledger.periodic_index].model)
+        if is_limited or not (is_recent and self._aligns_checkpoints()):
             return None
-        items = (item for item in snapshots.values() if item.index >= ledger.min_restore_index)
+        has_left = (accounts["absent_count"] > 0) | ~self._workers["is_member"]
         indexes = (
-            item.index for item in items if _is_aligned(item.model) and not item.is_discarded
+            item.index
+            for item in snapshots.values()
+            if item.index >= ledger.min_restore_index
+            and _is_aligned(item.model)
+            and not item.is_discarded
+            and (item.model.accounts["last_round"] == accounts["last_round"])[has_left].all()
         )
         return max(indexes, default=None)
 
