@@ -332,3 +332,21 @@ def test_several_writes_behind_undeclared_flags_are_refused_until_a_restart(targ
 
     assert getattr(restarted.module, target)[:2].tolist() == [0, 0]
     assert restarted.module.weight[2].item() == pytest.approx(1 - 0.1 - 11 * 0.2)
+
+
+@pytest.mark.xfail(strict=True, raises=InputError, reason="they may depend on the model")
+def test_several_writes_behind_undeclared_flags_apply_again_after_a_restore():
+    def run_body(position):
+        if position in milestones:
+            program.module.mask[milestones.pop(position)] = 0
+        program.module.weight.grad = torch.full([3], slope)
+
+    program, milestones, slope = Program("mask"), {4: 0, 8: 1}, 1.0
+    program.loop.run_body = run_body
+    first_state, *_ = program.run_rounds(range(12))
+    slope = 2.0
+
+    program.loop.load_state(first_state)
+    program.run_rounds(range(1, 12))
+
+    assert program.module.mask[:3].tolist() == [0, 0, 1]
