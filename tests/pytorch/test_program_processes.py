@@ -40,8 +40,7 @@ def test_program_survives_a_restart_a_slow_worker_and_mixed_rounding(
 
 @pytest.mark.parametrize("name", select_names(PROGRAMS, "attributes"))
 def test_defended_job_ignores_false_reports_and_checkpoints(provision_kits, tmp_path, name):
-    # The default limit clips some honest batches of 8 rows.
-    provision_kits(tmp_path, 20, f"{TRAINING}\n[influence]\nlimit = 1000")
+    provision_kits(tmp_path, 20, TRAINING)
     assert_plain_result(name, *run_processes(tmp_path, 20, name, {"liar", "mixed"}))
 
 
