@@ -129,21 +129,21 @@ The fuzzer's `repair_length` now counts a worker that has never reported its emp
 
 ## Renamed in 0.7.0
 
-Each of these was changed in place, in 2a80a57d, 94b37307, 15c4b346 or 7fad37cb. This comparison of the two forms was made later, from the diffs. The names lack `test_`.
+Each of these was changed in place, in 2a80a57d, 94b37307, 15c4b346 or 7fad37cb. This comparison of the two forms was made later, from the diffs, and corrected by a [review](review-of-weakened-checks.md). The names lack `test_`.
 
 | Former name | Present name | Verdict |
 |---|---|---|
-| `later_steps_repay_a_debt_with_a_small_surplus` | `later_steps_repay_a_debt_at_once` | Another rule: a factor of 2 for 60 steps, instead of 1.5 for 450. The shares' tolerance is 0.3%, from 0.1%, because three other workers now miss a step |
-| `under_churn_only_an_unknown_model_needs_steps_after_a_late_return` | `after_churn_a_worker_needs_steps_after_a_late_return` | Its case for built-in models asserted the [bug](late-absence-was-forgotten.md). The other has no upper bound on the extension any more |
-| `a_custom_model_keeps_its_shares_and_its_goodput_under_churn` | `a_job_keeps_its_shares_and_its_goodput_under_churn` | **Weaker.** A named worker's share may be below 0.98. That is the open bug of returned workers under churn |
+| `later_steps_repay_a_debt_with_a_small_surplus` | `later_steps_repay_a_debt_at_once` | Another rule: a factor of 2 for 60 steps, instead of 1.5 for 450. The shares' tolerance was raised to 0.3% without need, and is 0.1% again |
+| `under_churn_only_an_unknown_model_needs_steps_after_a_late_return` | `after_churn_a_worker_needs_steps_after_a_late_return` | Its case for built-in models asserted the [bug](late-absence-was-forgotten.md). The other got expired rows and lost its upper bound. Its former case is back, with its bound of 38 rounds. Without a restore it takes 232, and may take 250 |
+| `a_custom_model_keeps_its_shares_and_its_goodput_under_churn` | `a_job_keeps_its_shares_and_its_goodput_under_churn` | **Weaker.** A named worker's share may be below 0.98. That is the open bug of returned workers under churn. It also excused absences in the last 40% of the job, instead of 25%, which is undone, and in the last four peak rates, which 5 of 20 jobs need |
 | `under_churn_a_custom_model_repairs_a_late_outage_of_a_site` | `under_churn_a_job_repairs_a_late_outage_of_a_site` | Stricter. The churn lasts to the end |
-| `earlier_churn_does_not_prevent_the_restore_of_a_custom_models_late_absence` | `earlier_churn_does_not_prevent_the_restore_of_a_late_absence` | It requires one restore and exactly 1,000 steps, but no longer exactly 90 added rounds |
+| `earlier_churn_does_not_prevent_the_restore_of_a_custom_models_late_absence` | `earlier_churn_does_not_prevent_the_restore_of_a_late_absence` | It requires one restore and exactly 1,000 steps, but no longer exactly 90 added rounds. It takes 147, and may take 180 |
 | `a_large_job_without_rounds_for_a_second_repair_repays_and_names_nobody` | `a_large_job_repairs_a_second_long_absence` | The same shares. The added rounds may be the sum of both absences, because the bound of the longest one is lifted |
-| `an_extension_does_not_spend_the_rounds_of_a_worker_that_is_still_absent` | `an_extension_leaves_rounds_for_a_worker_that_is_still_absent` | It now also requires that nobody ends named, and bounds the whole job's repair instead of the first |
+| `an_extension_does_not_spend_the_rounds_of_a_worker_that_is_still_absent` | `an_extension_leaves_rounds_for_a_worker_that_is_still_absent` | **Weaker** on the cost. It now also requires that nobody ends named. But the first repair takes 46 rounds, where 10 were allowed, and a51fa48d deleted the bound of 100 on all. They take 187, and may take 199 |
 | `the_steps_wait_only_once_for_a_worker_that_does_not_return` | `no_step_waits_for_a_worker_that_does_not_return` | Stricter |
 | `a_restore_of_a_later_position_than_the_new_end_finishes_there` | `a_restore_of_a_later_position_than_the_new_end_finishes_after_a_decay` | Another rule, as exact |
-| `a_continuous_worker_has_its_weight_after_as_many_steps_as_it_missed` | `a_continuous_worker_is_named_for_longer_than_it_was_absent` | The old rule reported a [weight that the export lacked](export-lacked-a-restarted-worker.md) |
-| `the_weight_in_an_unknown_model_is_that_in_its_average_until_the_result` | `the_weight_in_a_continuous_model_is_that_in_its_average_until_the_result` | A lower reported weight, for all models, and as exact |
+| `a_continuous_worker_has_its_weight_after_as_many_steps_as_it_missed` | `a_continuous_worker_is_named_for_longer_than_it_was_absent` | The old rule reported a [weight that the export lacked](export-lacked-a-restarted-worker.md). Its absence of 50 steps became 500. `test_deviations.py` has short ones |
+| `the_weight_in_an_unknown_model_is_that_in_its_average_until_the_result` | `the_weight_in_a_continuous_model_is_that_in_its_average_until_the_result` | A lower reported weight, for all models, and as exact. Since 5321b959 its absence has 20 steps, because one of 40 ends named |
 | `default_penalty_grows_with_the_epochs` | `default_penalty_grows_with_the_epochs_of_a_network` | The same values for a network, and [new ones](default-penalty.md) for a logistic model |
 | `restart_refuses_a_truncated_replacement` | `restart_uses_no_row_of_a_truncated_replacement` | [One bad file no longer blocks a start](one-file-blocked-the-shard.md). It requires the exact rows and the rejection, in three further scans |
 | `restart_refuses_to_lose_a_log_to_an_invalid_compressed_file` | `restart_names_a_log_that_is_lost_to_an_invalid_compressed_file` | The same |

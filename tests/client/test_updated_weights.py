@@ -70,3 +70,17 @@ def test_a_defended_job_changes_a_weight_without_an_accusation(has_overlap):
     np.testing.assert_allclose(get_model(simulator), expected / 21, rtol=0.02)
     assert (get_final_state(simulator).ledger.workers["objective_weight"] == expected).all()
     assert simulator.audit().verdict == "passed" and not list_events(simulator, "invalid_message")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an update signs only one weight")
+def test_one_update_of_each_edited_shard_gives_all_the_weights_of_their_rows(workspace):
+    workspace.create_weight_job([600] * 3, data=ROWS)
+    list_shards()
+    row_counts = np.array([2400, 1200, 1800])
+    for index, row_count in enumerate(row_counts):
+        workspace.write_unit_shard(f"shards/{index}.csv", index, 3, row_count)
+    for index in (2, 0, 1):
+        gradmesh.update_member("run", index, data_path=f"shards/{index}.csv")
+    membership = load_kit(Path("run/kits")).create_membership()
+    weights = np.array([membership.objective_weights[index] for index in range(3)])
+    np.testing.assert_allclose(weights / weights.sum(), row_counts / row_counts.sum(), rtol=0.02)

@@ -1,0 +1,73 @@
+# A review of the promises and checks that were weakened
+
+**Problem.** Several promises and checks were loosened after a failing run, by the author of the failing change. An independent review compared each with its former form, and ran that form where it could.
+The verdicts are model-labelled. Figures are from replays of the ledger and from the simulator, unless they name real processes. "Open" means that the old form is right and fails: it has a strict expected failure and a [known issue](../docs/known-issues.md).
+
+For the fuzzer, the review evaluated each excuse separately on 72 results: 39 stored cases and 33 seeds from 9,900,000 on. Long cases and seeds with limited bandwidth were skipped, so few of them had churn.
+
+## Before 0.6.0
+
+| Change | Today | Verdict |
+|---|---|---|
+| 6fc51384: no row is read twice | Still absent | **Open**: `test_no_minibatch_is_applied_in_two_steps` |
+| 6fc51384: only fixed jobs repay | Continuous ones do too | Restored by 5321b959. Its surplus of up to 9% is **open**, and had no test |
+| 6e369962, 3808d5b6, and the fuzzer's 2a66502f: repairs add at most the longest absence | Twice the rounds, for all jobs | The old bound was wrong: [two late absences need the sum of both](returned-workers-were-named.md). Eight stored cases of 20 or more workers exceed it. **Weaker than needed** as a promise. The test of random absences now allows twice the incomplete steps, and has the old bound again for large, long jobs |
+| 931325e0: an unreported empty shard counts as absent | The same | The old check was wrong: no worker can tell that shard from an absent one |
+| 29a2ab9e, 5f939780, 2b07f31b: a private parameter may be over 2% off | Still a limit | **Open**: `test_an_unnamed_worker_has_its_weight_at_a_long_memory_without_a_restore` |
+| 79fd2fe5: another workload for the late absence | The former one has a loss ratio of 1.000 | Restored, beside the later one |
+| dc91d65a: an additive bound on attacks | The same | The old bound was wrong: an attacker's shard can equal an honest one, and on separable data it [adds 127%](../docs/guarantees.md#5-bounded-influence) but 0.05 `C` |
+| fa526c0c, 9b135239: rare frauds exceed the bound | 0.044 `C` and 0.14 `C` in the manual's table | Restored by the [ceilings](ceilings-of-the-clip.md). Not measured again here |
+| 7d65947c: within 2% or the noise between seeds | The same | Kept: another seed alone [exceeds 2%](../docs/performance.md#absences) in 1 of 20 jobs. Its test for rare keys allowed 3%, has 1.3%, and now allows 2% |
+| 117e540b: a fraud wave is clipped | Still a limit | Kept: an attacker can have the same rows, and the worker is named |
+| de73ebb7: the only provisioned worker starts again | It waits | Fixed by e07ea4f9, with the former test. The limit remains for an outbound-only worker, and for several that all lose their state |
+| 04cb8c3f, 57cbaaa7: more returned workers may be named | Only at the limit, or under lasting churn | **Open**: `test_churn_names_only_workers_that_the_last_step_lacks` |
+| ebb58997: no round with a read-only kit | The same | Null is no false round. That two kits differ is **open** |
+| e2b46357: names at the bound on repairs | The bound is at least the job's length, instead of the longest absence | Stricter than in 0.6.0. None of the 72 results needed it |
+| a97c656d, 4aaadac5: names in the last 40 steps or four peak rates | Up to 20 peak rates, if the churn lasts | **Open**, as above. None of the 72 needed it, but four peak rates fail in 7 of 10 replays of 300 rounds with churn |
+| 8f6137df, 29a2ab9e, 5f939780, ba3c0d78, c228781f: progress or loss replaces equal weights | Also after a named addition | Kept: a job that does not converge has no optimum to compare with. Of the 72, only case 9100211 needed the loss, and none the progress. `late_start` checks what the control job copies |
+| a97c656d: churn in 1,200 rounds, instead of 400 | 400 rounds give 30 workers a goodput of 0.90, where 0.95 was required | **Open**, and had no test: `test_a_job_of_400_rounds_keeps_its_goodput_under_churn` |
+| 79fd2fe5: half of the absence may be named | 0.3% in the last quarter passes | Restored |
+| 722cbeba, 72fd9f43: no stale totals in comparisons with PyTorch | The same | The old test was wrong, because plain PyTorch has none. `test_default_jobs.py` replays them |
+| 722cbeba: no clip in that comparison | The default limit passed 9 of 9 runs on real processes, and 2.2 passed too | Restored |
+| 1a2c157c, 0ad793b8: the limit on enlarging the model, and a hotspot rule | The same | The old tests fixed rules that [clipped honest shards](overfitted-shards-were-clipped.md). The present rules have tests as exact |
+| d35cf1c2: the kept link takes 35 s, not 50 | With 50 s, 81 steps omit it | The old test was wrong: another one requires the job to continue without that link |
+| 4fe74abb: an omitting aggregator may add 8 rounds | It adds 6 | The old test was wrong: it counted the promised repair as harm |
+| a9e612c5, 8f20d683: a withholding child | The second also deleted the check of the term. Both pass | Restored: three rounds in 12 s, and no new term |
+| 049d6f8d: the exact merge has no pools | The same | The old test was wrong: pools lose the order on purpose. `test_merged_pools_report_ranges_that_contain_the_exact_metrics` has the default |
+| f04d5aea: a late worker has the fault-free scores, not the others' | On real processes, the old form fails by 2.1% with six workers | The old test was wrong: a worker that was never absent has the late one's score within 0.001% |
+| The cursor rule, and the names in the test of real kills | Strict | Unchanged |
+
+## In 0.7.0
+
+| Commit | Against 0.6.0 | Verdict |
+|---|---|---|
+| 2a80a57d | **Weaker**: the bound on repairs, in the promise, the fuzzer and about ten tests. Built-in models now name returned workers under churn too | Restored: 9 rounds for a short job, 201 and 38 with a restore, shares within 0.1%. Three repairs that had no bound have one. The test of real kills still allows twice the rounds, which the ledger enforces anyway. Stored case 720627 adds 51 rounds for 12 incomplete steps |
+| c5e7311a | **Weaker**: the fuzzer excuses debtors of a short job that cannot restore. Two tests had changed | **Open**: stored case 720124 needs that excuse. Both tests have their former values again |
+| b9e053cf, ad7b8d7d | Stricter | Both narrow an excuse |
+| ab9d61f8 | **Weaker**: six times the events on links of limited bandwidth | Accepted, without a run. It is a limit on the simulator's work, and `availability` and the limit on entries still apply |
+| c9644521 | The same bound | It added measurements and known issues |
+| 6f0cebcf | **Weaker** in words: the promises exclude the known issues, and only an absence skips no row | The exceptions existed in 0.6.0 too. Its quorum was already more than a majority from 20 workers on |
+| c7fc8f70 | Stricter tests | Its exception to the bound on attacks was true for the rules of that time |
+| 2d0bc19c | No check is weaker | One expected message has a further field |
+| e07ea4f9 | Stricter checks | More starts wait for a waiver. Its limit states a case that 0.6.0 had too |
+
+[The table of renamed tests](removed-tests.md#renamed-in-070) understated four changes, and is corrected. It lacks `threads_return_their_results_in_order`, which fca4eeaf deleted with its function.
+
+## Since 7a451744
+
+Other changed tests were as strict, or stricter.
+
+| Commit | Change | Verdict |
+|---|---|---|
+| 51b2cd7d | Removed the known issue of a much lower rate | Too early: without a restore, the job still takes 3,000 rounds for 1,000, with an unnamed weight 2.8% off. **Open** again |
+| 5321b959 | A continuous worker is named for longer, and one test's absence is halved | The cost of repayment. The lack that it tolerates fell from 20% to 2% |
+| e7d86469 | An expected failure of repeated writes became a test of their refusal | No silent loss, but no fix. **Open** again |
+| cb45e5d2 | Removed the known issue of edited files | Too early for partial edits. **Open** again |
+| 3dba87b3 | A loop that ends with `close` no longer has its last write exported | **Weaker**, to keep the code after a loop out of the model. A known issue |
+| cfd24f81 | Updated weights are within 2% after three passes, instead of exact after one | The old rule was wrong beside a dormant shard, but its test was right: one pass leaves a weight 10% off. **Open**: `test_one_update_of_each_edited_shard_gives_all_the_weights_of_their_rows` |
+| 0181a445 | An aggregator that leaves checks unanswered can forge sums again every 16,384 entries, unnamed | **Weaker** than in 0.6.0, whose permanent bars also accumulated on honest workers |
+| c0c0eb2d | With overlap, a restore may discard complete steps, up to an aligned one | Accepted: the restore is now exact |
+| e8d37859 | A narrow site's return has a computed timeout, instead of 30 s | The former expected failure still fails. The job now stops for that site, which is a known issue without one |
+| 3a9cadfb | Deleted the narrowing, with its expected failure and four known issues | The new test is as exact for the new rule. The attacks are single runs in [its entry](many-hotspots.md), and were not repeated here |
+| 4685cfda | `false_report_from_the_future_is_replaced_by_the_next_true_one` is gone | Replaced by `a_relay_cannot_forge_another_workers_report` |
+| 766b870a, 51b2cd7d, 2a12f1f5 | The fuzzer's checks | The first is stricter. The others make its replay follow the new rule for repeated rates |
