@@ -225,7 +225,22 @@ def test_child_that_is_forked_during_a_stop_does_not_keep_the_port(
         assert (optimizer.round, next(iterators.pop()).item()) == (0, 0)
 
 
-@pytest.mark.parametrize("ending", ["is_finished", "break", "later_read"])
+@pytest.mark.parametrize(
+    "ending",
+    [
+        "is_finished",
+        "break",
+        "later_read",
+        pytest.param(
+            "close",
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=AssertionError,
+                reason="code after the loop may have made the write",
+            ),
+        ),
+    ],
+)
 def test_a_later_start_has_the_write_after_the_last_step(provision_kits, tmp_path, ending):
     network = "[network]\nliveness_timeout_seconds = 1\nlinger_seconds = 1"
     provision_kits(tmp_path, 1, f"rounds = 5\nlocal_steps = 1\n{network}")
