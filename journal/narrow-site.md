@@ -48,10 +48,10 @@ The first attempt stopped at two objections: a subtree is only a claim, so one a
 **Fix.** A worker signs a request once its backlog has not fallen in three consecutive samples, a liveness timeout or more apart. It renews that until it has caught up. While more than `f` connected workers have one, a round waits up to a start timeout for them.
 A site that gains never asks. Nor does one whose entry takes half of a start timeout, because the wait would not help. The backlog counts up to a certified header, so a parent that only omits pushes causes no request.
 
-On real processes, that alone failed. With 1.2 Mbit/s, the missed entries filled the link, so each new term's dials timed out. The site then requested a view change, at which the leader hands over, and every second round began a term.
+On real processes, that alone failed in one run. With 1.2 Mbit/s, the missed entries filled the link, so each new term's dials timed out. The site then requested a view change, at which the leader hands over, and every second round began a term.
 So a worker that is two entries behind now requests one for a lost path only after half of a start timeout. That delays a failover which needs its request.
 
-Simulated, with entries of 2 s and rounds of 0.5 s, the site asked 9 s after its return, and was in a step after 57 s. Real, with 7 of 21 workers behind 1.5 Mbit/s, entries of 0.5 s and rounds of 0.26 s, it had caught up 43 s after an outage of 10 s. The job made one step in 28 s of those.
+Simulated, with entries of 2 s and rounds of 0.5 s, the site asked 9 s after its return, and was in a step after 57 s. Real, with 7 of 21 workers behind 1.5 Mbit/s, entries of 0.5 s and rounds of 0.26 s, it had caught up 43 s after an outage of 10 s. The job made one step in 28 s of those. With 1.2 Mbit/s it was back within 60 s.
 
 **Cost.** The job took 4 steps in 45 s of that time, and then ran at the site's pace of 5 s, as it does for a narrow site that was never absent. A returned worker's weight ranks above the others' speed.
 A tampered head can cause such waits by delaying its site's entries, as it can by delaying their sums.

@@ -35,7 +35,8 @@ Seconds from the return until a step has the median worker and the last one. Eac
 | The same for 150 of 338 workers, of which 7 are down | Not run | 15; 15. The slowest round took 3.0 s, and the median one 2.4 s |
 | Real processes, 9 of 22 workers on four busy cores, each with 100 Mbit/s, a checkpoint of 14 MB and 30 entries of 1 MB | 87; 87. One worker sent 722 MB | 26; 30. At most 205 MB |
 
-In a second real run, the entries had arrived after 18 s, at the rate of two copies. The site then needed 10 to 16 s more to be in a step, which [the next fix](missed-batches.md) addresses.
+In a second real run, the entries had arrived after 18 s, at the rate of two copies. The site then needed 10 to 16 s more to be in a step, which [the next fix](missed-batches.md) addresses. With that, all were in a step after 22.5 s.
+That is 3.9 times the transfer of one copy of the 72 MB, where the goal was twice: a worker that sends two copies cannot be faster than that goal, and the replay shared four cores with the job.
 
 **Cost.** Half of a site's workers are now sources, and a slow one delays its subtree's checkpoint. One that damages stripes costs its subtree a second download, and honest workers below it are logged as having a damaged copy.
 One that withholds entries costs 1.5 liveness timeouts, after which its subtree has the former speed.

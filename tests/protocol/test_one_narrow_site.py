@@ -122,3 +122,13 @@ def test_a_site_that_is_behind_requests_a_view_change_only_after_a_long_loss_of_
     assert not any(election.proposed_term for election in elections)
     simulator.queue.run_for(5)
     assert all(election.proposed_term for election in elections)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no round waits for such a link")
+def test_a_site_gains_on_the_job_although_an_entry_takes_half_of_a_start_timeout(monkeypatch):
+    simulator = end_outage(monkeypatch, NARROW_INDEXES, vector_seconds=5.5)
+    logs, backlogs = [simulator.workers[index].node.log for index in (0, NARROW_INDEXES[0])], []
+    for seconds in (26, 11):
+        simulator.queue.run_for(seconds)
+        backlogs.append(logs[0].head.index - logs[1].head.index)
+    assert backlogs[1] < backlogs[0]
