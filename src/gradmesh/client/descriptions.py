@@ -111,7 +111,8 @@ def describe_failed_change(change: "FailedChange") -> str:
 def describe_outdated_workers(indexes: Iterable[int]) -> str:
     return (
         f"workers {format_indexes(indexes)} have not logged every change of this kit, so a "
-        "setting or a revocation may not be in force; run `gradmesh members deliver KITS`"
+        "setting, a restore or a revocation may not be in force; "
+        "run `gradmesh members deliver KITS`"
     )
 
 
