@@ -11,6 +11,8 @@
 The new seed 9803033 showed a regression of that. A worker had been removed between the aligned checkpoint and the absence, which prevented the restore, and an extension left an unnamed weight 25% off.
 The job now takes the inexact checkpoint at the departure if a worker has left since the aligned one, or if churn or `max_repair_ratio` limits its repairs.
 
+Seed 9820264 showed a second one. The longer restore lost against an extension, which left a weight 2.7% off. Such a job now restores after every absence.
+
 **Cost.** One step in 32 does not overlap. A restore also repeats the complete steps since that checkpoint, which is up to about 96 for a small model. The log between two checkpoints has up to 31 more entries.
 So `test_push_pull.py` no longer requires that the first discarded step of such a job is incomplete, but that one of them is, and that the restore is aligned.
 
@@ -26,4 +28,4 @@ So `test_push_pull.py` no longer requires that the first discarded step of such 
 
 A job of 20 or more workers is not reproducible anyway, and keeps its full overlap. Seed 9340161, with 36 workers and only lost messages, still fails. Its fault-free model is 100% off too, and I did not trace it.
 
-**Test.** `test_a_restore_gives_the_fault_free_model` in `tests/protocol/test_overlap.py`, and the stored cases 9720053 and 9803033.
+**Test.** `test_a_restore_gives_the_fault_free_model` in `tests/protocol/test_overlap.py`, and the stored cases 9720053, 9803033 and 9820264.

@@ -240,6 +240,10 @@ class RepairPlanner:
         if settings.validation_rounds:
             return True
         if self._ledger.is_strict:
+            # An aligned checkpoint precedes the absence, so the tests below would reject it.
+            is_aligned = settings.tracking.overlap and self._is_small_job
+            if is_aligned and settings.max_repair_ratio is None:
+                return True
             missed_rate, missed_count = (
                 (model.accounts[name] - saved.accounts[name])[is_claimant].max()
                 for name in ("missed_rate", "missed_count")
