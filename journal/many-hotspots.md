@@ -42,7 +42,17 @@ All but the first have those two changes.
 I had finished the fourth rule, with its tests, when the report of drift arrived. It showed that no rule on the loss can work: a lasting attack and other rows give the same numbers.
 
 The statistics do separate the cases. The harmful attacker has shifted features, by which a network can tell its rows apart. An honest shard of that kind needs a sixth of its deviation, and kept 0.994 with half, also with its own pattern.
-A hotspot without such features needs all of it, and an attack from it cost 1.8, or 11 from round 0. The worst case is the largest shift that still counts as usual, 1.4 deviations: 10, or 15 from round 0.
+A hotspot without such features needs most of it. With all of it, an attack from it cost 1.8, or 11 from round 0. The worst case is the largest shift that still counts as usual, 1.4 deviations: 10, or 15 from round 0.
+
+That was not enough: on a new seed, an attack from the hotspot of `sampled`, which has usual features, cost 20.5. The harm is steep there, so a network's hotspot gets only a fraction of its deviation.
+
+| Fraction | 1 | **0.85** | 0.78 |
+|---|---|---|---|
+| `sampled`, seeds 81, 82 and 83 | 20.5 on 81 | 4.5, -0.4, 13 | -0.4, 0.2 |
+| `falling`, seed 81 | 15 | 7.2 | |
+| Honest weight on `own_pattern`, seeds 51 and 81 | 0.991, 0.999 | 0.991, 0.985 | 0.976, 0.962 |
+
+The gap between the two is narrow, and this attack is chaotic: equal seeds differ by 8 for a change of 3% in the allowance.
 
 Logistic regression cannot fit a shifted hotspot, which kept 0.87 under the lower ceiling. It never exceeded the bound, so it keeps the earlier ceiling.
 With fresher calibrations, a shifted shard's push was more parallel, and it kept only 0.968. So a scale now lengthens that axis too, within the same ceiling.

@@ -162,7 +162,7 @@ def find_max_deviation(job, calibration, median_loss):
 @pytest.mark.parametrize("calibration_count", [1, 160])
 @pytest.mark.parametrize(
     ("tensor", "gradient_scale", "expected_fraction"),
-    [(MATRIX, 1, 1), (MATRIX, 3, 0.5), (VECTOR, 1, 1), (VECTOR, 3, 1.45)],
+    [(MATRIX, 1, 0.85), (MATRIX, 3, 0.5), (VECTOR, 1, 1), (VECTOR, 3, 1.45)],
     ids=["network", "network_shifted", "linear", "linear_shifted"],
 )
 def test_a_hotspots_allowance_depends_on_neither_the_loss_nor_the_time(
@@ -174,7 +174,7 @@ def test_a_hotspots_allowance_depends_on_neither_the_loss_nor_the_time(
     before = find_max_deviation(job, log_calibrations(job, rates, [0.01], [1]), 0.01)
     after = find_max_deviation(job, log_calibrations(job, rates, losses, [1] * len(losses)), loss)
     assert after == before
-    assert after == pytest.approx(0.8 * expected_fraction * (rates[0] - rates.mean()), rel=0.1)
+    assert after == pytest.approx(0.8 * expected_fraction * (rates[0] - rates.mean()), rel=0.07)
 
 
 def test_a_hotspot_that_has_most_positives_keeps_its_allowance_at_any_loss():

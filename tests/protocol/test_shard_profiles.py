@@ -75,9 +75,10 @@ def test_other_hotspots_do_not_widen_the_allowance_of_a_networks_shifted_one(hot
     assert shard.capped_fraction * scaled_deviation == pytest.approx(expected)
 
 
-def test_hotspots_that_together_have_most_positives_keep_their_allowances():
+def test_hotspots_that_together_have_most_positives_keep_most_of_their_allowances():
     members = [
         Member(index, "a", label_deviation=RATE * (8.1 if index < 2 else -0.9))
         for index in range(20)
     ]
-    assert compute_job_profile(create_membership(members), RATE).shards[0].capped_fraction == 1
+    shard = compute_job_profile(create_membership(members), RATE).shards[0]
+    assert shard.capped_fraction == pytest.approx(0.85)

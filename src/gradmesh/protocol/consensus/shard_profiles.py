@@ -25,9 +25,10 @@ _MAX_ORTHOGONAL_DEVIATION = 0.6
 # A `gradient_scale` can multiply a deviation only up to the first value. A linear model has the
 # second: it cannot fit a shifted hotspot, and a bias harms it less. journal/many-hotspots.md
 _MAX_SCALED_DEVIATION, _MAX_LINEAR_SCALED_DEVIATION = 0.15, 0.45
-# A network fits a hotspot that its features identify, which is also where a bias harms it most. So
-# an unusual scale lowers a larger deviation, down to what the calibration's error needs.
-_MIN_DEVIATION_FRACTION = 0.5
+# A network gets the first fraction of a larger deviation. It fits a hotspot that its features
+# identify, where a bias also harms it most. So an unusual scale lowers that to the second, which
+# the calibration's error needs.
+_MAX_DEVIATION_FRACTION, _MIN_DEVIATION_FRACTION = 0.85, 0.5
 # A shard is likely to be clipped if its statistics exceed a ceiling by this factor.
 _CAPPED_FACTOR = 2
 # An ordinary shard has about this `gradient_scale`. With rare positives all have more, but the
@@ -118,9 +119,9 @@ def compute_job_profile(
     )
     capped = {}
     for index, factor in factors.items():
-        fraction = 1.0 if is_linear else max(1 / (factor * factor), _MIN_DEVIATION_FRACTION)
+        fraction = max(_MAX_DEVIATION_FRACTION / (factor * factor), _MIN_DEVIATION_FRACTION)
         scaled = min(lengths[index], max_linear if is_linear else max_network)
-        capped[index] = max(fraction * abs(deviations[index]), scaled)
+        capped[index] = max((1 if is_linear else fraction) * abs(deviations[index]), scaled)
     max_length = _find_cap(capped.values(), count, _MAX_ORTHOGONAL_DEVIATION * max(other_labels, 0))
     capped = {index: min(length, max_length) for index, length in capped.items()}
     shards = {
