@@ -36,6 +36,10 @@ from tests.steering.test_ledger import create_continuous_log
 from tests.workspace import TIMEOUT_SECONDS, TRAIN
 
 RELEASE = "0.6.0"
+INEXACT = pytest.param(
+    "exact outage",
+    marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="no log has the overlap"),
+)
 
 
 class RecordedLog(msgspec.Struct):
@@ -123,7 +127,7 @@ def test_no_repair_after_the_upgrade_restores_across_an_earlier_set(workspace):
     assert upgrade_count > 10
 
 
-@pytest.mark.parametrize("case", ["exact", "restored", "cancelled", "outage", "rate"])
+@pytest.mark.parametrize("case", ["exact", "restored", "cancelled", "outage", "rate", INEXACT])
 def test_a_continuous_job_repays_an_absence_from_before_the_upgrade(case):
     log = create_continuous_log(4)
     earlier = version4_ledger.create_ledger(log.settings, log.membership)
@@ -138,7 +142,7 @@ def test_a_continuous_job_repays_an_absence_from_before_the_upgrade(case):
         log.append_rounds(50, rate=1.0)
         if case == "rate":
             log.append_amendment("set", overrides={"training.learning_rate": 0.5})
-        log.append_rounds(200, [2, 3] if case == "outage" else [2], rate=1.0)
+        log.append_rounds(200, [2, 3] if "outage" in case else [2], rate=1.0)
         log.append_rounds(400 if case == "cancelled" else 20, rate=1.0)
     log.append_rounds(10, rate=1.0)
     if case == "restored":
@@ -146,7 +150,7 @@ def test_a_continuous_job_repays_an_absence_from_before_the_upgrade(case):
     while log.summarize_weights().missing_workers:
         log.append_rounds(10, rate=1.0)
     assert log.summarize_weights().has_unverified_weights == (case != "exact")
-    if case in ("exact", "restored"):
+    if case in ("exact", "restored", "exact outage"):
         assert log.compute_shares() == pytest.approx([1] * 4, abs=0.02)
 
 

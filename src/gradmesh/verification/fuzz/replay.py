@@ -122,6 +122,9 @@ def check_replicas(
         stored = worker.read_state() if worker.has_final_model() else None
         if stored is None or worker.final_model is None:
             continue
+        # One that was removed during an extension exits with the first result.
+        if index not in simulator.membership.members and stored.head.plan.needs_gradients:
+            continue
         if (head := stored.head.entry) not in replays:
             scenario, amendments = simulator.scenario, simulator.membership.amendments
             learner = scenario.create_learner(index)
