@@ -51,6 +51,7 @@ Begin with [that decision](replicated-log.md).
 - [Attackers and failures that cost time](attackers-that-cost-time.md)
 - [The clip's allowances had no ceiling](ceilings-of-the-clip.md)
 - [Two informed attacks on an MLP exceeded the bound](narrowed-allowances.md)
+- [Hotspots: a limit that depends on neither the loss nor the time](many-hotspots.md)
 
 ### Speed and scale
 
@@ -74,6 +75,7 @@ Begin with [that decision](replicated-log.md).
 - [`status` and `audit` with 900 workers](queries-of-many-workers.md)
 - [The start of 1,000 processes, and the other commands](starts-and-commands.md)
 - [The default bits of small built-in models](bits-of-small-models.md)
+- [A head that has become slow ends its term](slow-head-ends-its-term.md)
 
 ### Training
 
@@ -158,6 +160,8 @@ Begin with [that decision](replicated-log.md).
 - [Where the time goes](where-the-time-goes.md)
 - [Where a round of 1,000 small workers spends its time](round-of-many-workers.md)
 - [Where the system breaks](limits.md)
+- [The loss of the faster rounds](loss-of-the-faster-rounds.md)
+- [A review of the promises and checks that were weakened](review-of-weakened-checks.md)
 
 ## Superseded designs
 
@@ -238,6 +242,10 @@ Begin with [that decision](replicated-log.md).
 - [Two changes of the schedule were applied at the wrong step](skip-preceded-its-step.md)
 - [A step is not exactly the sum of the latest gradients](sums-are-not-exact.md)
 - [A clipped debtor made the job repeat rounds without end](clipped-debtors-repeated-the-job.md)
+- [The balance left a hotspot with too much weight](balance-left-a-surplus.md)
+- [A continuous job dropped an absence](continuous-repayment.md)
+- [A lower rate after an absence tripled the job](restore-across-a-lower-rate.md)
+- [A restore with overlap was not exact](restore-with-overlap.md)
 
 ### Bugs: commands and reports
 
@@ -276,6 +284,10 @@ Begin with [that decision](replicated-log.md).
 - [Small faults of the operator's tools](small-faults-of-the-tools.md)
 - [Commands confirmed changes that had no effect](unconfirmed-changes.md)
 - [`members update` left a running worker on its old rows](update-kept-the-old-rows.md)
+- [Commands failed on a read-only run, and an older kit reported a false failure](commands-on-copies.md)
+- [One worker's damaged copy of the manifest blocked every command of a run](damaged-manifest-copy.md)
+- [`export` passed while the audit failed](export-ignored-a-pending-change.md)
+- [One worker could forge every worker's quality report](forged-reports.md)
 
 ### Bugs: data
 
@@ -325,6 +337,10 @@ Begin with [that decision](replicated-log.md).
 - [Versions in different files had one key](versions-in-different-files.md)
 - [A wrong volume at a shard's previous path started with a warning](wrong-volume-was-accepted.md)
 - [A shard with some rows of another was accepted](partial-copies-of-shards.md)
+- [A changed batch size skipped rows](changed-batch-skipped-rows.md)
+- [A flipped bit in a shard's record went unnoticed](damaged-shard-records.md)
+- [`train` resumed on edited files of a log or of a large directory](resumed-on-replaced-rows.md)
+- [A summary's row digests confirmed guessed rows despite `hash_key`](row-sketch-ignored-the-hash-key.md)
 
 ### Bugs: membership and recovery
 
@@ -386,6 +402,8 @@ Begin with [that decision](replicated-log.md).
 - [Three starts that lost published rounds](starts-that-looked-new-or-intact.md)
 - [Waived workers that return out of reach cannot be stopped](waived-workers-that-return.md)
 - [Two writes that did not recover from a full disk](writes-after-a-full-disk.md)
+- [An elected leader could not lead](elected-leader-could-not-lead.md)
+- [`members update` kept a worker's row weight](update-kept-the-weight.md)
 
 ### Bugs: optimizers
 
@@ -471,6 +489,11 @@ Begin with [that decision](replicated-log.md).
 - [An export lacked a loop's last write](last-write-of-a-loop.md)
 - [A worker with three threads multiplied on two](idle-mkl-thread.md)
 - [A calibration took three times as long as a gradient](slow-calibrations.md)
+- [A gradient that the program clips ended the job](clipped-spike-ended-the-job.md)
+- [One interrupted worker removed the last write from every model](interrupted-last-write.md)
+- [A large buffer lost most of a large change](large-buffers-lost-changes.md)
+- [A running job's export lacked the write after each step](running-export-lacked-writes.md)
+- [A restore lost the milestones of gradual pruning](several-writes-behind-flags.md)
 
 ### Bugs: slow workers, links and stalls
 
@@ -507,6 +530,11 @@ Begin with [that decision](replicated-log.md).
 - [A slow worker's optional work delayed every round](late-worker-computations.md)
 - [A lost state at a change of parents withheld entries](lost-state-withheld-entries.md)
 - [A job that seemed to publish no round for 220 s](stall-under-load.md)
+- [A late worker's rows counted in several steps](late-workers-repeated-rows.md)
+- [A site never returned on a link with spare capacity](missed-batches.md)
+- [A returned site needed two minutes to catch up](return-of-a-site.md)
+- [A worker of varying speed missed steps of a healthy job](varying-worker-missed-steps.md)
+- [A worker with slow steps set the pace of rounds that lacked it](waits-for-a-worker-with-slow-steps.md)
 
 ### Bugs: the defence
 
@@ -535,6 +563,9 @@ Begin with [that decision](replicated-log.md).
 - [The statistics ignored row weights](unweighted-statistics.md)
 - [Frequent keys of two shards shared a bucket](colliding-keys.md)
 - [The clip removed the heaviest frauds](heavy-rows.md)
+- [Each crash during a check barred two honest workers for the rest of the job](checks-never-expired.md)
+- [Honest workers were clipped in a job's first rounds](early-clips.md)
+- [A tampered leader of a large model omitted a site for longer](leader-omitted-a-site-for-longer.md)
 
 ### Bugs: upgrades
 
@@ -558,6 +589,8 @@ Begin with [that decision](replicated-log.md).
 - [A backup from before the upgrade of a gossip job counted as intact](backup-before-a-gossip-upgrade.md)
 - [New fields changed the bytes of signed calibrations](new-fields-changed-signed-calibrations.md)
 - [An upgraded job's own scheduler got 500 times its rate](upgraded-scheduler-rate.md)
+- [A finished job of 0.3.0 waited after its extension](extension-of-running-gossip-workers.md)
+- [The upgrade erased a continuous job's debts](upgrade-erased-continuous-debts.md)
 
 ### Bugs: validation and early stopping
 
@@ -592,3 +625,4 @@ Begin with [that decision](replicated-log.md).
 - [Early stopping's mean ignored a module's writes](early-stopping-mean-lacked-writes.md)
 - [Edited rows were validated on after training](edited-rows-were-validated.md)
 - [A validation did not wait for a distant site](validation-omitted-a-distant-site.md)
+- [Three changes made a worker validate on trained rows without a report](unreported-validation-of-trained-rows.md)
