@@ -44,6 +44,9 @@ These are simulated logistic jobs with undivided rows and unweighted statistics,
 The last column overstates the loss about fourfold, so the divisor is 16 medians. The entry has that multiplier, and the ledger applies it. The model is unchanged: the fix makes the result name those workers.
 The exact multiplier is a push's length over its worker's mean length, which would need every length in the log. So a worker that always sends over 16 medians is reported with less than its true weight.
 
+An independent test then showed that one corrupt feature value reported a weight of 0, with a multiplier of up to 1,024. The clip cannot tell that row from a heavy one, so the multiplier is now at most 16.
+A heavy row is then named if it occurs at least once in about 800 rounds. The same test found that a loop with one fraud in 16 batches names 4 workers, from 0.956, where 0.6.0 named one: the clip does cut those frauds.
+
 Rejected on paper: a worker that sends the clipped rest later. It is clipped again at the same limit, and a restart or the job's end loses the rest silently.
 Spreading every long gradient beforehand would also delay a loss spike that all workers share, and change jobs that the clip leaves alone.
 

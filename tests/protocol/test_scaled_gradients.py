@@ -40,3 +40,5 @@ def test_a_loop_whose_one_heavy_row_is_clipped_is_named(tmp_path, monkeypatch):
     settings = replace(create_settings(200), has_own_loader=has_own_loader)
     audit = run_simulator(create_topology([20]), settings=settings).audit()
     assert audit.clipped_workers == (4,)
+    # The push could also have had a corrupt row, and then the others have all of the shard.
+    assert audit.applied_weights[4] > 0.85

@@ -16,7 +16,8 @@ TERMS_PER_VERSION = 2**32
 RULES_VERSION = 5
 # That of an entry which names none.
 FIRST_RULES_VERSION = 4
-MAX_CLIP_MULTIPLIER = 1024.0
+# One long push can also come from a corrupt row, without which the model lacks nothing.
+MAX_CLIP_MULTIPLIER = 16.0
 
 
 class EntryId(NamedTuple):
