@@ -62,9 +62,15 @@ With fresher calibrations, a shifted shard's push was more parallel, and it kept
 ## Limits
 
 One honest hotspot can lose more than `0.5 C` if the attackers hold a large part of the job's frauds. On `pair`, they hold 46%. Withholding those alone nearly halves the scores, which costs the other hotspot about `0.85 C` by calculation.
-A shard whose frauds have stopped sends the same gradients, so no clip can prevent that. The Newton attack cost that hotspot 2.3 to 2.6 `C` under all rules, and it was named. The mean rose by at most 2.5.
+A shard whose frauds have stopped sends the same gradients, so no clip can prevent that. The Newton attack cost that hotspot 2.0 to 2.6 `C` under all rules, and it was named. The mean rose by at most 2.5.
 
 Two honest shards with very different rates for one key remain a known issue. Their pushes equal an attack on one worker's keys, and the statistics have no rates for keys.
 
 Tests: `test_a_hotspots_allowance_depends_on_neither_the_loss_nor_the_time`, `test_the_long_pushes_of_many_hotspots_widen_no_limit`,
 `test_other_hotspots_do_not_widen_the_allowance_of_a_networks_shifted_one` and `test_a_networks_hotspot_that_has_most_frauds_is_not_named`.
+
+## Open: a network that has not fitted the hotspot
+
+An independent test then broke the premise of the chosen rule. With `sgd` or `momentum`, an MLP had not fitted a hotspot's own keys after 200 rounds. That hotspot had its own fraud pattern, kept 0.58, and had 6% more loss. Release 0.6.0 did not clip it, and with `adam` it kept 0.97.
+The rule stays, because that worker is named and `members allow` restores it, while an attack beyond the bound can stay unnamed. The next thing to try is to halve the allowance only for shifted numeric features, which needs a separate scale in `Member`.
+The expected failure is `test_a_hotspot_whose_keys_a_network_has_not_fitted_is_not_clipped`.

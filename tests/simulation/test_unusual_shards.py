@@ -64,6 +64,19 @@ def test_a_networks_hotspot_that_has_most_frauds_is_not_named(tmp_path):
     assert job_simulation.simulate_job(path).audit.applied_weights[LAST] > 0.99
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="sgd does not fit the shard's keys")
+def test_a_hotspot_whose_keys_a_network_has_not_fitted_is_not_clipped(tmp_path):
+    for index in range(20):
+        spec = ShardSpec(0.1 if index == LAST else 0.01, ROW_COUNT, has_own_pattern=index == LAST)
+        cards, generator = range(20 * index, 20 * index + 20), np.random.default_rng(index)
+        write_shard(tmp_path / f"{index:02}.parquet", spec, cards, generator)
+    (path := tmp_path / "job.toml").write_text(
+        'data = { shards = "*.parquet", weight_column = "weight" }\nmodel.kind = "mlp"\n'
+        '[training]\nrounds = 80\noptimizer = "sgd"\nearly_stopping = false\n'
+    )
+    assert job_simulation.simulate_job(path).audit.clipped_workers == ()
+
+
 def test_a_key_that_is_new_since_provisioning_gets_nobody_clipped(tmp_path, monkeypatch):
     job_path = write_job(tmp_path, 0.03, 0.03)
     job_path.write_text(f"{job_path.read_text()}[model]\nl2 = 1e-6\n")
