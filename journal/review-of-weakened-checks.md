@@ -55,7 +55,7 @@ For the fuzzer, the review evaluated each excuse separately on 72 results: 39 st
 
 ## Since 7a451744
 
-Other changed tests were as strict, or stricter.
+This covers the commits up to 03964604. Their other changed tests were as strict, or stricter.
 
 | Commit | Change | Verdict |
 |---|---|---|
@@ -63,11 +63,14 @@ Other changed tests were as strict, or stricter.
 | 5321b959 | A continuous worker is named for longer, and one test's absence is halved | The cost of repayment. The lack that it tolerates fell from 20% to 2% |
 | e7d86469 | An expected failure of repeated writes became a test of their refusal | No silent loss, but no fix. **Open** again |
 | cb45e5d2 | Removed the known issue of edited files | Too early for partial edits. **Open** again |
-| 3dba87b3 | A loop that ends with `close` no longer has its last write exported | **Weaker**, to keep the code after a loop out of the model. A known issue |
+| 3dba87b3 | A loop that ends with `close` no longer has its last write exported | **Weaker**, to keep the code after a loop out of the model. **Open** since 56ced653 |
 | cfd24f81 | Updated weights are within 2% after three passes, instead of exact after one | The old rule was wrong beside a dormant shard, but its test was right: one pass leaves a weight 10% off. **Open**: `test_one_update_of_each_edited_shard_gives_all_the_weights_of_their_rows` |
 | 0181a445 | An aggregator that leaves checks unanswered can forge sums again every 16,384 entries, unnamed | **Weaker** than in 0.6.0, whose permanent bars also accumulated on honest workers |
 | c0c0eb2d | With overlap, a restore may discard complete steps, up to an aligned one | Accepted: the restore is now exact |
-| e8d37859 | A narrow site's return has a computed timeout, instead of 30 s | The former expected failure still fails. The job now stops for that site, which is a known issue without one |
+| e8d37859 | A narrow site's return has a computed timeout, instead of 30 s | The former expected failure still fails. The job now stops for that site. A narrower link is **open** since a597b569 |
 | 3a9cadfb | Deleted the narrowing, with its expected failure and four known issues | The new test is as exact for the new rule. The attacks are single runs in [its entry](many-hotspots.md), and were not repeated here |
+| 03964604 | The bound on attacks excludes an honest hotspot if the attackers hold a large part of all frauds | **Weaker** than in 0.6.0, whose bound had no such exception. It replaces the exception for long attacks |
+| 7c39a45b | Replaced the expected failure of a restart with overlap | Accepted: the former test passes |
+| d39c3ba2 | The fuzzer does not replay a worker that was removed during an extension | Accepted: its first result was checked before the extension. That `finish` abandons a repair's discarded steps contradicts promise 4, and is **open** |
 | 4685cfda | `false_report_from_the_future_is_replaced_by_the_next_true_one` is gone | Replaced by `a_relay_cannot_forge_another_workers_report` |
 | 766b870a, 51b2cd7d, 2a12f1f5 | The fuzzer's checks | The first is stricter. The others make its replay follow the new rule for repeated rates |
