@@ -37,7 +37,7 @@ All but the first have those two changes.
 | Narrow each shard to half of its own deviation | 13, 95 | | |
 | No narrowing, and a scale multiplies only up to 0.2 | | 18; 15 | |
 | That ceiling with narrowing, whose reference never follows | 2.6, 18 | 6.9; 5.8 | `own_pattern` keeps 0.67 for ever after drift. Logistic regression on `hotspots` keeps 0.82 |
-| **No narrowing. A network's hotspot with an unusual scale always has half** | 1.1, 5.4 | 3.6; 9.7 | See below |
+| No narrowing. A network's hotspot with an unusual scale always has half, [for a while](#the-halving-was-wrong-too) | 1.1, 5.4 | 3.6; 9.7 | See below |
 
 I had finished the fourth rule, with its tests, when the report of drift arrived. It showed that no rule on the loss can work: a lasting attack and other rows give the same numbers.
 
@@ -69,8 +69,13 @@ Two honest shards with very different rates for one key remain a known issue. Th
 Tests: `test_a_hotspots_allowance_depends_on_neither_the_loss_nor_the_time`, `test_the_long_pushes_of_many_hotspots_widen_no_limit`,
 `test_other_hotspots_do_not_widen_the_allowance_of_a_networks_shifted_one` and `test_a_networks_hotspot_that_has_most_frauds_is_not_named`.
 
-## Open: a network that has not fitted the hotspot
+## The halving was wrong too
 
-An independent test then broke the premise of the chosen rule. With `sgd` or `momentum`, an MLP had not fitted a hotspot's own keys after 200 rounds. That hotspot had its own fraud pattern, kept 0.58, and had 6% more loss. Release 0.6.0 did not clip it, and with `adam` it kept 0.97.
-The rule stays, because that worker is named and `members allow` restores it, while an attack beyond the bound can stay unnamed. The next thing to try is to halve the allowance only for shifted numeric features, which needs a separate scale in `Member`.
-The expected failure is `test_a_hotspot_whose_keys_a_network_has_not_fitted_is_not_clipped`.
+An independent test then broke the premise of that rule. With `sgd`, an MLP had not fitted a hotspot's own keys after 200 rounds, and a loop may ignore such a column. The hotspot had its own fraud pattern, kept 0.58, and had 6% more loss.
+
+The fraction of 0.85 had come later, and I had not tried it alone. Without the halving, six informed attacks on `shifted` cost 5.2 to 12, three of them from round 0, and one on `several` cost 2.8, with 15 for the worst worker.
+**So the final rule gives every hotspot of a network 0.85 of its deviation, and a scale multiplies it only up to 0.15.** The manual's cells for the MLP on `shifted` and the informed one on `several` are from that rule. Its other cells preceded this change, which affects only hotspots with a scale above 1.64.
+
+That job now keeps 0.86, with 2% more loss, and is still named. A larger allowance is what an attacker needs to exceed the bound.
+
+Test: `test_a_hotspot_whose_keys_a_network_has_not_fitted_is_not_clipped`.

@@ -162,7 +162,7 @@ def find_max_deviation(job, calibration, median_loss):
 @pytest.mark.parametrize("calibration_count", [1, 160])
 @pytest.mark.parametrize(
     ("tensor", "gradient_scale", "expected_fraction"),
-    [(MATRIX, 1, 0.85), (MATRIX, 3, 0.5), (VECTOR, 1, 1), (VECTOR, 3, 1.45)],
+    [(MATRIX, 1, 0.85), (MATRIX, 3, 0.85), (VECTOR, 1, 1), (VECTOR, 3, 1.45)],
     ids=["network", "network_shifted", "linear", "linear_shifted"],
 )
 def test_a_hotspots_allowance_depends_on_neither_the_loss_nor_the_time(

@@ -71,7 +71,7 @@ def test_other_hotspots_do_not_widen_the_allowance_of_a_networks_shifted_one(hot
     ]
     shard = compute_job_profile(create_membership(members), RATE).shards[0]
     scaled_deviation = shard.label_deviation * np.sqrt(3**2 - MAX_COMMON_SCALE**2)
-    expected = max(0.5 * shard.label_deviation, 0.15 * 19 * RATE)
+    expected = min(0.85 * shard.label_deviation, 0.6 * 19 * RATE)
     assert shard.capped_fraction * scaled_deviation == pytest.approx(expected)
 
 

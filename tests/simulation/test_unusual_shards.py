@@ -64,7 +64,6 @@ def test_a_networks_hotspot_that_has_most_frauds_is_not_named(tmp_path):
     assert job_simulation.simulate_job(path).audit.applied_weights[LAST] > 0.99
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="sgd does not fit the shard's keys")
 def test_a_hotspot_whose_keys_a_network_has_not_fitted_is_not_clipped(tmp_path):
     for index in range(20):
         spec = ShardSpec(0.1 if index == LAST else 0.01, ROW_COUNT, has_own_pattern=index == LAST)

@@ -25,10 +25,8 @@ _MAX_ORTHOGONAL_DEVIATION = 0.6
 # A `gradient_scale` can multiply a deviation only up to the first value. A linear model has the
 # second: it cannot fit a shifted hotspot, and a bias harms it less. journal/many-hotspots.md
 _MAX_SCALED_DEVIATION, _MAX_LINEAR_SCALED_DEVIATION = 0.15, 0.45
-# A network gets the first fraction of a larger deviation. It fits a hotspot that its features
-# identify, where a bias also harms it most. So an unusual scale lowers that to the second, which
-# the calibration's error needs.
-_MAX_DEVIATION_FRACTION, _MIN_DEVIATION_FRACTION = 0.85, 0.5
+# A network gets this fraction of a larger deviation. With all of it, an attack exceeded the bound.
+_NETWORK_DEVIATION_FRACTION = 0.85
 # A shard is likely to be clipped if its statistics exceed a ceiling by this factor.
 _CAPPED_FACTOR = 2
 # An ordinary shard has about this `gradient_scale`. With rare positives all have more, but the
@@ -111,17 +109,17 @@ def compute_job_profile(
     largest = sorted(known, key=lambda index: -deviations[index])[:count]
     surplus = math.fsum(max(deviations[index], 0) for index in largest)
     other_labels = rate * (total_weight - math.fsum(weights[index] for index in largest))
-    factors = {i: _compute_trained_scale(min(scale, max_scale)) for i, scale in scales.items()}
-    lengths = {index: abs(deviations[index]) * factor for index, factor in factors.items()}
+    lengths = {
+        index: abs(deviations[index]) * _compute_trained_scale(min(scale, max_scale))
+        for index, scale in scales.items()
+    }
     max_network, max_linear = (
         _find_cap(lengths.values(), count, ceiling * max(other_labels, 0))
         for ceiling in (_MAX_SCALED_DEVIATION, _MAX_LINEAR_SCALED_DEVIATION)
     )
-    capped = {}
-    for index, factor in factors.items():
-        fraction = max(_MAX_DEVIATION_FRACTION / (factor * factor), _MIN_DEVIATION_FRACTION)
-        scaled = min(lengths[index], max_linear if is_linear else max_network)
-        capped[index] = max((1 if is_linear else fraction) * abs(deviations[index]), scaled)
+    part = 1.0 if is_linear else _NETWORK_DEVIATION_FRACTION
+    max_scaled = max_linear if is_linear else max_network
+    capped = {i: max(part * abs(deviations[i]), min(x, max_scaled)) for i, x in lengths.items()}
     max_length = _find_cap(capped.values(), count, _MAX_ORTHOGONAL_DEVIATION * max(other_labels, 0))
     capped = {index: min(length, max_length) for index, length in capped.items()}
     shards = {
