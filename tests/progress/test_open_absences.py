@@ -92,13 +92,3 @@ def test_a_rate_that_is_set_while_the_last_steps_are_repeated_applies_to_a_step(
     log.append_amendment("set", overrides={"training.learning_rate": 0.5})
     log.finish_job()
     assert any(update.overrides for update in log.updates if isinstance(update, StepUpdate))
-
-
-def test_a_finish_during_a_repetition_keeps_the_discarded_steps():
-    log = JobLog(4, decay_rounds=50)
-    log.append_rounds(20)
-    log.append_rounds(200, [1])
-    log.append_rounds(10)
-    log.append_amendment("finish")
-    log.finish_job()
-    assert len(log.list_steps()) >= 220

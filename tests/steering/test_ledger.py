@@ -45,6 +45,18 @@ def test_a_length_that_the_job_has_passed_ends_it_after_a_decay(rounds, expected
     assert log.plan.round == expected
 
 
+@pytest.mark.parametrize("overrides", [None, {ROUNDS: 150}])
+def test_an_end_that_is_set_during_a_repetition_keeps_the_discarded_steps(overrides):
+    log = JobLog(4, decay_rounds=50)
+    log.append_rounds(20)
+    log.append_rounds(200, [1])
+    log.append_rounds(10)
+    assert log.plan.position < 50
+    log.append_amendment("set" if overrides else "finish", overrides=overrides or {})
+    assert not log.finish_job().missing_workers
+    assert len(log.list_steps()) == 220 + 50
+
+
 def test_a_second_finish_does_not_move_the_end():
     log = create_continuous_log()
     for _ in range(2):

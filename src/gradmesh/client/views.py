@@ -58,7 +58,7 @@ def read_stored_view(cluster: Cluster) -> WorkerStatus | None:
         removed_workers=dict(summarize_weights(ledger, membership).removed_workers),
         overrides=ledger.overrides,
         clock=ledger.model.position,
-        max_position=ledger.model.max_position,
+        max_position=ledger.reached_position,
         failed_restore_version=ledger.failed_restore_version,
         first_rounds=list_first_rounds(ledger),
         final_digest=checkpoints[-1].digest if is_over else b"",

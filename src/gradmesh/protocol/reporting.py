@@ -58,7 +58,7 @@ def create_status(node: Node) -> WorkerStatus:
         + max(0, state.plan.round - node.job_log.durable_round),
         checkpoints=checkpoints,
         overrides=committed.ledger.overrides,
-        max_position=state.ledger.model.max_position,
+        max_position=state.ledger.reached_position,
         first_rounds=list_first_rounds(committed.ledger),
         failed_restore_version=committed.ledger.failed_restore_version,
     )

@@ -120,6 +120,12 @@ class Ledger(Struct, kw_only=True, dict=True):
         return self.model.selected_position or self.model.position
 
     @property
+    def reached_position(self) -> int:
+        """The highest so far, with the steps that a repair has discarded and not yet repeated."""
+        pending = (item.max_position for item in self.earlier_rates if item.applies_to(self.model))
+        return max(pending, default=self.model.max_position)
+
+    @property
     def step_overrides(self) -> Overrides:
         """Those of the next step. One that a restore repeats has its former learning rate."""
         for item in self.earlier_rates:

@@ -23,7 +23,7 @@ _NEUTRAL_KEY_PREFIXES = ("network.", "training.max_repair_ratio", RATE_KEY)
 
 def resolve_overrides(ledger: Ledger, amendment: Amendment, initial: ProtocolSettings) -> Overrides:
     """Return those after `amendment`. A length that the job has already passed means "finish"."""
-    overrides, position = ledger.overrides | amendment.overrides, ledger.model.max_position
+    overrides, position = ledger.overrides | amendment.overrides, ledger.reached_position
     has_passed = int(amendment.overrides.get(ROUNDS_KEY, position + 1)) <= position
     if has_passed or amendment.action == "finish":
         last_position = position + initial.apply_overrides(overrides).decay_rounds

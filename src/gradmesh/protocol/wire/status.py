@@ -134,7 +134,7 @@ class WorkerStatus(Struct, frozen=True, kw_only=True):
         rejected_file_count: The files of its shard that it does not train on. The driver sets it.
         rejected_files: The path and the cause for the first few of them.
         overrides: As in `Ledger`.
-        max_position: The highest position in the schedule that the model has reached.
+        max_position: As `Ledger.reached_position`.
         first_rounds: That of each former member whose training is in the model.
     """
 

@@ -58,9 +58,11 @@ class LogArchive:
         # The step count and the highest position before each change or repair, and the values then.
         changes: list[tuple[int, int, Overrides]] = []
 
+        def list_pending_changes() -> list[tuple[int, int, Overrides]]:
+            return [c for c in changes if step_counts[-1] < c[0] and max_positions[-1] <= c[1]]
+
         def find_former_overrides() -> Overrides | None:
-            count, position = step_counts[-1], max_positions[-1]
-            return next((c[2] for c in changes if count < c[0] and position <= c[1]), None)
+            return next((change[2] for change in list_pending_changes()), None)
 
         def record_change() -> None:
             if find_former_overrides() is None:
@@ -71,7 +73,8 @@ class LogArchive:
             for amendment in amendments[first:last]:
                 if _RATE_KEY in amendment.overrides:
                     record_change()
-                overrides = _apply_amendment(overrides, amendment, max_positions[-1], settings)
+                reached = max([max_positions[-1], *(c[1] for c in list_pending_changes())])
+                overrides = _apply_amendment(overrides, amendment, reached, settings)
             if header.plan.has_result and not child.plan.has_result:
                 changes.clear()
             is_selection = child.plan.position == overrides.get(ROUNDS_KEY, settings.rounds)
