@@ -29,3 +29,9 @@ The cost is that a loop which breaks while a variable holds its iterator must re
 A first write after the last step only warns. Waiting for that code in every loop would end loops that break at the last round before a repair has extended the job.
 
 **Tests:** `tests/pytorch/test_final_writes.py`.
+
+## Workers that leave the loop differently
+
+An independent test of these fixes restarted one worker of a loop with a fixed number of iterations. Only that worker had one to spare, and so kept its last write. If the others' state was certified, it raised a false `InputError` about a write from its own rows.
+A worker now accepts a final state that equals its own before that write, with the warning. If its state is certified instead, the others' warning is false, which I left.
+The test is `test_a_worker_accepts_the_result_of_one_that_has_left_before_its_last_write`.

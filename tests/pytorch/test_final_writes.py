@@ -121,6 +121,29 @@ def test_code_after_the_loop_changes_only_its_own_module(provision_kits, tmp_pat
     assert load_file(path)["0"] == -LAST_ROUND
 
 
+@pytest.mark.parametrize("counting_index", [0, 1])
+def test_a_worker_accepts_the_result_of_one_that_has_left_before_its_last_write(
+    provision_kits, tmp_path, counting_index
+):
+    """As after a restart, only one of the workers has an iteration to spare."""
+    provision_kits(tmp_path, 2, KEYS)
+
+    def run_worker(index):
+        model = nn.ParameterList([torch.zeros(1)])
+        paths = tmp_path / f"kits/worker-{index}", tmp_path / f"state-{index}"
+        with MeshOptimizer(model, torch.optim.SGD(model.parameters(), 1.0), *paths) as optimizer:
+            batches = optimizer.iterate_batches(DataLoader(range(9)))
+            for _ in islice(batches, LAST_ROUND + (index != counting_index)):
+                model[0].backward()
+                optimizer.step()
+                model[0].data.clamp_(min=-5)
+        gradmesh.export_model(paths[1], path := tmp_path / f"{index}.safetensors")
+        return load_file(path)["0"].item()
+
+    with ThreadPoolExecutor(2) as executor:
+        assert set(executor.map(run_worker, range(2))) in ({-5}, {-6})
+
+
 def test_a_worker_with_an_empty_loader_takes_the_last_write(provision_kits, tmp_path):
     provision_kits(tmp_path, 2, KEYS)
 

@@ -18,6 +18,7 @@ from dataclasses import replace
 from itertools import takewhile
 from typing import NamedTuple, TypeVar
 
+import numpy as np
 from torch import Tensor
 
 from gradmesh.arrays import FloatVector
@@ -42,6 +43,10 @@ from gradmesh.training.pytorch.schedule import (
     select_loop_state,
 )
 
+_MISSING_WRITES_MESSAGE = (
+    "the job's final model lacks the program's writes after the last step; to include those of "
+    "the loop, read optimizer.is_finished directly after it"
+)
 # The first body lacks the code after `step`, so a new process needs two to catch up.
 _CATCH_UP_COUNT = 2
 _MAX_PROBE_COUNT = 10
@@ -130,8 +135,8 @@ class LoopLearner:
         self._writes, self._may_restore = WriteHistory(replica), False
         # Whether the loop waits in `step`, so that its next body begins with the code after that.
         self._is_in_step = False
-        # Whether the module has this loop's writes after the last step, which no step compares.
-        self._has_final_writes = False
+        # The parameters before this loop's writes after the last step, which no step compares.
+        self._unwritten_parameters: FloatVector | None = None
         # The job's state, if the program has left the loop without reading `is_finished`.
         self._detached_state: LearnerState | None = None
         # The loop's edits that the last step has not adopted.
@@ -207,7 +212,7 @@ class LoopLearner:
         self._future_edits.pop(step.position, None)
         self._step_index = None
         self._may_restore = bool(step.absent_shards) and not self._config.is_continuous
-        self._has_final_writes = False
+        self._unwritten_parameters = None
         if is_last and self._replica.has_ever_written:
             yield from self._run_final_writes(rounds)
 
@@ -218,8 +223,12 @@ class LoopLearner:
         if is_converted_state(state) and not self._has_initial_values:
             raise InputError(UNIDENTIFIED_CHECKPOINT_MESSAGE)
         edits, initial, self._step_index = self._schedule.edits, self._schedule.initial, None
-        self._replica.load_state(state, is_compared=self._has_final_writes)
-        self._has_final_writes = False
+        unwritten, self._unwritten_parameters = self._unwritten_parameters, None
+        # Another worker may have left its loop without reading `is_finished`.
+        lacks_writes = unwritten is not None and np.array_equal(unwritten, state.parameters)
+        if lacks_writes and not np.array_equal(state.parameters, self._replica.get_parameters()):
+            logging.getLogger(__name__).warning(_MISSING_WRITES_MESSAGE)
+        self._replica.load_state(state, is_compared=unwritten is not None and not lacks_writes)
         if has_incomplete_edits(state):
             for _ in range(_CATCH_UP_COUNT * (not self._positions)):
                 body = Body(self._schedule.position - 1, 0, self._local_steps)
@@ -265,17 +274,14 @@ class LoopLearner:
                 replica.start_body(settings, position, values)
                 replica.finish_body()
                 replica.keep_final_writes(earlier_values)
-            self._has_final_writes = replica.is_exact
+            self._unwritten_parameters = state.parameters if replica.is_exact else None
 
     def _detach_module(self, state: LearnerState) -> None:
         """The program keeps its module, which may have another type or device by now."""
         self._detached_state = state
         with suppress(RuntimeError):
             if self._replica.has_new_values():
-                logging.getLogger(__name__).warning(
-                    "the job's final model lacks the program's writes after the last step; to "
-                    "include those of the loop, read optimizer.is_finished directly after it"
-                )
+                logging.getLogger(__name__).warning(_MISSING_WRITES_MESSAGE)
 
     def _attach_module(self, call: GradientTask | Step) -> LoopCall[None]:
         """An extension waits until the program enters a loop again."""
