@@ -162,6 +162,7 @@ Begin with [that decision](replicated-log.md).
 - [Where the system breaks](limits.md)
 - [The loss of the faster rounds](loss-of-the-faster-rounds.md)
 - [A review of the promises and checks that were weakened](review-of-weakened-checks.md)
+- [The fuzzer and the kill campaign on the rules of 0.7.0](third-fuzz-campaign.md)
 
 ## Superseded designs
 

@@ -29,7 +29,10 @@ def mark_failing(value, reason):
     )
 
 
-def test_first_step_is_within_1e_6_of_the_mean_gradient(workspace):
+@pytest.mark.parametrize(
+    "tracking", ["", mark_failing("share_bits = 16", "the default of a larger model rounds")]
+)
+def test_first_step_is_within_1e_6_of_the_mean_gradient(workspace, tracking):
     gradients = []
     for index, row_count in enumerate((20, 50)):
         labels = np.arange(row_count) % 2
@@ -44,7 +47,8 @@ def test_first_step_is_within_1e_6_of_the_mean_gradient(workspace):
     workspace.write_file(
         "job.toml",
         '[data]\nshards = "shards/*"\nstandardize = false\n[model]\nl2 = 0.0\n[training]\n'
-        'optimizer = "sgd"\nrounds = 1\nschedule = "constant"\nlearning_rate = 1.0\n',
+        'optimizer = "sgd"\nrounds = 1\nschedule = "constant"\nlearning_rate = 1.0\n'
+        f"[tracking]\n{tracking}",
     )
     workspace.run(*TRAIN)
     step = -load_file(workspace.path / "run/model.safetensors")["numeric.weight"].ravel()

@@ -64,6 +64,17 @@ def test_a_networks_hotspot_that_has_most_frauds_is_not_named(tmp_path):
     assert job_simulation.simulate_job(path).audit.applied_weights[LAST] > 0.99
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an attack can have those pushes")
+def test_a_hotspot_whose_frauds_have_their_own_pattern_is_not_clipped(tmp_path):
+    for index in range(20):
+        spec = ShardSpec(0.1 if index == LAST else 0.01, ROW_COUNT, has_own_pattern=index == LAST)
+        write_shard(tmp_path / f"{index:02}.parquet", spec, (), np.random.default_rng(index))
+    (path := tmp_path / "job.toml").write_text(
+        'data = { shards = "*.parquet", weight_column = "weight" }\n[training]\nrounds = 130\n'
+    )
+    assert job_simulation.simulate_job(path).audit.clipped_workers == ()
+
+
 def test_a_hotspot_whose_keys_a_network_has_not_fitted_is_not_clipped(tmp_path):
     for index in range(20):
         spec = ShardSpec(0.1 if index == LAST else 0.01, ROW_COUNT, has_own_pattern=index == LAST)
