@@ -15,3 +15,5 @@ change would count it twice for a moving average. These are ratios to the exact 
 **Cost.** With a slow worker, a buffer that grows from 0 overshoots more, because a late total compounds. The last row's peak rose from 1.24 to 1.80. A restart or a loaded checkpoint loses the rest.
 
 Test: `test_a_large_change_arrives_whole_in_the_next_rounds`.
+
+An independent test of this fix found a case that stays wrong, before and after it. Three real workers averaged 1,000, 1,000 and -2,000 in a buffer, and ended at 46.7 instead of 0: the limit cuts the third one's change in every round. It is an expected failure.

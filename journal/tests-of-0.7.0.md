@@ -65,6 +65,22 @@ It was made by reading, and not by their authors. Those changes have had no inde
 | The fuzzer's control job | It copies an added worker's first step, and so excuses any late start | The rule `late_start`, with a planted bug |
 | The fuzzer's extended jobs | Their first result's shares are not checked | The audit, the replay and the shares are checked before the extension too, with a planted bug |
 
+## The second series of tests
+
+Three independent tests covered the core, the clients and the operator's tools after the work on speed, and found 17 bugs. Three more then read the fixes, and found 12, of which 10 were regressions of those fixes. The entries name each one's finder.
+
+One more came from 1,000 samples of `status` in a healthy job of 40 real workers with uneven gradient times. None had an unreachable worker, and a killed one showed after 1.4 to 2.2 s. But 2% to 14% of the samples were `incomplete`, because [a slow worker missed steps](varying-worker-missed-steps.md).
+
+Leads that nobody has followed:
+
+- Fault-free jobs with `tracking.overlap` ended with different models in two of four runs.
+- An honest own loop with 0.1% frauds named four workers, and one in 0.6.0 (one run each).
+- Row weights with sampling and lookahead together had 1.7% more loss (one run).
+- A loop with a fixed number of iterations spends about eight more at each checkpoint than in 0.6.0, probably on probes of its writes.
+- When a firewall forgets its connections, a site is absent for about 10 s.
+- `outbound-rounds.json` and the table of processes have no checksum.
+- The alerts `GradmeshAuditAlarm`, `GradmeshWorkerLimited` and `GradmeshLossRising` have not fired in a real Prometheus. The other eight have.
+
 ## Not run
 
 No GPU was available, so the CUDA tests have still not run on this core. The Compose example was checked as a file only.

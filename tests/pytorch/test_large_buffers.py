@@ -21,7 +21,23 @@ def average_large_values(values, index, _):
     return 0.9 * values + 100 * index
 
 
-@pytest.mark.parametrize("update_values", [add_rare_counts, average_large_values])
+def average_opposite_values(values, index, _):
+    return 0.9 * values + (-200 if index == 2 else 100)
+
+
+LIMITS_ONE_SIDE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the limit cuts one worker's change in every round"
+)
+
+
+@pytest.mark.parametrize(
+    "update_values",
+    [
+        add_rare_counts,
+        average_large_values,
+        pytest.param(average_opposite_values, marks=LIMITS_ONE_SIDE),
+    ],
+)
 def test_a_large_change_arrives_whole_in_the_next_rounds(update_values):
     def create_loop(index):
         def run_body(position):
