@@ -67,7 +67,7 @@ It was made by reading, and not by their authors. Those changes have had no inde
 
 ## The second series of tests
 
-Three independent tests covered the core, the clients and the operator's tools after the work on speed, and found 17 bugs. Three more then read the fixes, and found 12, of which 10 were regressions of those fixes. The entries name each one's finder.
+Three independent tests covered the core, the clients and the operator's tools after the work on speed, and found 17 bugs. Three more then read the fixes, and found 11, of which nine were regressions of those fixes. The entries name each one's finder.
 
 One more came from 1,000 samples of `status` in a healthy job of 40 real workers with uneven gradient times. None had an unreachable worker, and a killed one showed after 1.4 to 2.2 s. But 2% to 14% of the samples were `incomplete`, because [a slow worker missed steps](varying-worker-missed-steps.md).
 
