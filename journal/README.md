@@ -495,6 +495,7 @@ Begin with [that decision](replicated-log.md).
 - [A large buffer lost most of a large change](large-buffers-lost-changes.md)
 - [A running job's export lacked the write after each step](running-export-lacked-writes.md)
 - [A restore lost the milestones of gradual pruning](several-writes-behind-flags.md)
+- [A test of diverging replicas failed now and then](unseeded-hook-test.md)
 
 ### Bugs: slow workers, links and stalls
 

@@ -373,9 +373,15 @@ LATE_COUNTER_PROGRAMS = {
         "cleared_state": lambda loop: loop.optimizer.state.clear(),
     }.items()
 }
+
+
+def add_own_random_number(loop):
+    """Each worker has another sequence, as without a seed."""
+    generator = vars(loop).setdefault("generator", np.random.default_rng(loop.mesh.worker_index))
+    loop.weight.data.add_(generator.random())
+
+
 DIVERGING_PROGRAMS = {
-    "unseeded_hook": Program(
-        run_setup=add_hook(lambda loop: loop.weight.data.add_(np.random.default_rng().random()))
-    ),
+    "unseeded_hook": Program(run_setup=add_hook(add_own_random_number)),
     "step_in_backward": Program(create_head_optimizer, run_setup=step_table_in_backward),
 }

@@ -13,6 +13,7 @@ from tests.pytorch.programs import (
     ROUND_COUNT,
     PlainOptimizer,
     Program,
+    add_hook,
     increment_count,
     scale_rate,
 )
@@ -138,3 +139,10 @@ def test_the_final_checkpoint_has_the_write_after_the_last_step(
 def test_program_whose_replicas_differ_is_refused(check_program, name):
     with pytest.raises(InputError, match="differs from the job's"):
         check_program(DIVERGING_PROGRAMS[name], {})
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="rounding can change a step as much")
+def test_a_hook_whose_writes_differ_by_a_few_percent_is_refused(check_program):
+    hook = add_hook(lambda loop: loop.weight.data.add_(0.5 + 0.01 * loop.mesh.worker_index))
+    with pytest.raises(InputError, match="differs from the job's"):
+        check_program(Program(run_setup=hook), {})
