@@ -129,8 +129,12 @@ def prune_job_states(states: dict[int, JobState], committed_index: int) -> dict[
 
 
 def encode_job_state(state: JobState) -> bytes:
-    earlier = state.earlier_ledger
-    ledger = msgspec.msgpack.encode(earlier) if earlier else encode_ledger(state.ledger)
+    """Return the same bytes for a state that a restart has decoded."""
+    if earlier := state.earlier_ledger:
+        ledger = msgspec.msgpack.encode(earlier)
+    else:
+        # Decoding converts an int in a field of the type float, which has another encoding.
+        ledger = encode_ledger(decode_ledger(encode_ledger(state.ledger)))
     version = FIRST_RULES_VERSION if earlier else RULES_VERSION
     parts = ledger, encode_clip_state(state.clip_state), version
     return msgspec.msgpack.encode(_EncodedState(state.entry, state.header, *parts))
