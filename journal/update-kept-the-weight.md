@@ -11,9 +11,9 @@ After a split, the remainder kept the weight of the whole, and the added half go
 An update of 0.6.0 has no weight, and keeps the earlier one. The ledger records an added worker with its first weight, because a replay knows later amendments too.
 
 The weight must be relative to shards that may have grown since they were signed. An update divides by their mean growth, as `members add` does, which gives the worker exactly its share of the present rows.
-That depends on the order of several updates: with 10 signed rows each and 30, 30 and 10 present ones, one pass gives 15, 19 and 10 by arithmetic, and further passes converge.
+That alone [depended on the order](updates-of-several-shards.md) of several updates.
 
 **A wrong first rule** divided by the growth of the shard that had changed least, which is exact in any order once all are updated. Two independent tests of that fix found that one dormant shard then sets the unit:
-an update of an unchanged directory moved it from 25% to 77% of the objective, silently. Its test of exact ratios after one pass went with it. Signing all members' weights at once would be exact in both cases, but would also have to change their limits in the clip, and was not built.
+an update of an unchanged directory moved it from 25% to 77% of the objective, silently. Its test of exact ratios after one pass went with it.
 
 **Tests.** `tests/client/test_updated_weights.py`. Its first test compares the model of a real run with the shards' row counts.

@@ -77,6 +77,7 @@ def sign_amendment(
     record = AmendmentRecord(
         amendment=Amendment(len(earlier) + 1, action, member, previous_digest=digest, **fields),
         row_count=shard.row_count if row_count is None else row_count,
+        shard_row_count=shard.row_count,
         shard_fingerprint=shard.fingerprint,
         shard_location=shard.location,
         row_digest=compute_row_digest(shard) if shard.row_count else "",

@@ -1,6 +1,7 @@
 """Describes and checks the shard of a member that is added or updated."""
 
 import logging
+import math
 from collections.abc import Mapping
 from contextlib import suppress
 from functools import partial
@@ -9,7 +10,7 @@ from pathlib import Path
 import numpy as np
 
 from gradmesh.client.cluster import Cluster
-from gradmesh.client.present_shards import PresentShard
+from gradmesh.client.present_shards import PresentShard, get_amended_row_counts
 from gradmesh.client.run_directory import RunDirectory
 from gradmesh.data.memo import Memo
 from gradmesh.data.merged_statistics import CLIP_LIMIT
@@ -27,6 +28,8 @@ from gradmesh.provisioning.shard_identity import compute_row_digest, compute_sha
 from gradmesh.provisioning.statistics_file import read_statistics
 
 UNKNOWN_SHARD = ShardStatistics(path="", row_count=0, positive_count=0, columns={})
+# A shard counts as unchanged while its rows differ from the signed ones by at most this part.
+_ROW_COUNT_TOLERANCE = 0.02
 
 _logger = logging.getLogger(__name__)
 
@@ -184,12 +187,45 @@ def scale_row_count(
     """
     if cluster.kit.manifest.job.data.weighting != "rows" or not shard.row_count:
         return shard.row_count
-    if ratios := _compute_growth_ratios(cluster, others):
-        weights = [cluster.membership.objective_weights[index] for index in ratios]
-        growth = np.average(list(ratios.values()), weights=weights)
-        return max(1, round(shard.row_count / float(growth)))
+    if ratios := _compute_growth_ratios(cluster, _count_present_rows(cluster, others)):
+        return max(1, round(shard.row_count / _average_ratios(cluster, ratios)))
     if predecessor is not None and (row_count := _get_signed_row_count(cluster, predecessor)):
-        return row_count
+        return max(1, round(row_count))
+    _warn_of_unknown_rows(shard, others)
+    return shard.row_count
+
+
+def compute_updated_weights(
+    cluster: Cluster, index: int, shard: ShardStatistics, others: Mapping[int, PresentShard]
+) -> dict[int, float]:
+    """Return the weights that an "update" of worker `index` changes, under row weighting.
+
+    An earlier "add" or "update" may have taken the edit of `shard` for growth. So each shard that
+    still has the rows of such an amendment gets its share again. The remaining members keep their
+    weights: only their own reports show their rows.
+    """
+    row_counts = _count_present_rows(cluster, others)
+    signed_counts = get_amended_row_counts(cluster)
+    if not (ratios := _compute_growth_ratios(cluster, row_counts)):
+        _warn_of_unknown_rows(shard, others)
+    amended_indexes = {
+        i
+        for i in ratios
+        if math.isclose(row_counts[i], signed_counts.get(i, 0), rel_tol=_ROW_COUNT_TOLERANCE)
+    }
+    remaining = {i: ratio for i, ratio in ratios.items() if i not in amended_indexes}
+    growth = _average_ratios(cluster, remaining or ratios) if ratios else 1.0
+    former_weights = cluster.membership.objective_weights
+    weights = {i: former_weights[i] * ratios[i] / growth for i in sorted(amended_indexes)}
+    weights = {i: x for i, x in weights.items() if not math.isclose(x, former_weights[i])}
+    for member_index, weight in weights.items():
+        check_objective_weight(cluster, f"the shard of worker {member_index}", weight)
+    weight = cluster.kit.manifest.compute_objective_weight(shard.row_count) / growth
+    check_objective_weight(cluster, shard.path, weight)
+    return weights | {index: weight}
+
+
+def _warn_of_unknown_rows(shard: ShardStatistics, others: Mapping[int, PresentShard]) -> None:
     if others:
         _logger.warning(
             "no member has reported its rows, so the weight of %s is relative to the shards as "
@@ -197,24 +233,25 @@ def scale_row_count(
             "while they run",
             shard.path,
         )
-    return shard.row_count
 
 
-def _get_signed_row_count(cluster: Cluster, index: int) -> int:
+def _average_ratios(cluster: Cluster, ratios: Mapping[int, float]) -> float:
+    weights = [cluster.membership.objective_weights[index] for index in ratios]
+    return float(np.average(list(ratios.values()), weights=weights))
+
+
+def _get_signed_row_count(cluster: Cluster, index: int) -> float:
     """Return the one that gives a member or a former one its latest weight."""
     row_weight = cluster.kit.manifest.compute_objective_weight(1)
-    return round(cluster.membership.objective_weights[index] / row_weight)
+    return cluster.membership.objective_weights[index] / row_weight
 
 
-def _compute_growth_ratios(
-    cluster: Cluster, shards: Mapping[int, PresentShard]
-) -> dict[int, float]:
-    """Divide the present row counts that are known by the signed ones."""
+def _compute_growth_ratios(cluster: Cluster, row_counts: Mapping[int, int]) -> dict[int, float]:
+    """Divide the present `row_counts` by the signed ones."""
     ratios = {
         index: row_count / signed_count
-        for index, shard in shards.items()
+        for index, row_count in row_counts.items()
         if (signed_count := _get_signed_row_count(cluster, index))
-        and (row_count := _count_present_rows(cluster, shard))
     }
     # An attacker can report any count, so the extreme ones count as the nearest true one.
     ordered, false_count = sorted(ratios.values()), cluster.count_false_answers(len(ratios))
@@ -224,7 +261,12 @@ def _compute_growth_ratios(
     }
 
 
-def _count_present_rows(cluster: Cluster, shard: PresentShard) -> int | None:
+def _count_present_rows(cluster: Cluster, shards: Mapping[int, PresentShard]) -> dict[int, int]:
+    """Omit the shards whose count is unknown or 0."""
+    return {i: count for i, shard in shards.items() if (count := _count_shard_rows(cluster, shard))}
+
+
+def _count_shard_rows(cluster: Cluster, shard: PresentShard) -> int | None:
     with suppress(InputError):
         if shard.row_count is None and shard.path:
             return compute_shard_statistics(
@@ -233,14 +275,12 @@ def _count_present_rows(cluster: Cluster, shard: PresentShard) -> int | None:
     return shard.row_count
 
 
-def check_objective_weight(cluster: Cluster, shard: ShardStatistics, row_count: int) -> None:
+def check_objective_weight(cluster: Cluster, shard_name: str, weight: float) -> None:
     """A standardized feature's gradient can reach `CLIP_LIMIT`, and an overflow ends the worker."""
-    manifest = cluster.kit.manifest
-    weight = manifest.compute_objective_weight(row_count)
-    max_weight = manifest.create_protocol_settings().max_gradient_value / CLIP_LIMIT
+    max_weight = cluster.kit.manifest.create_protocol_settings().max_gradient_value / CLIP_LIMIT
     if weight > max_weight:
         raise InputError(
-            f'with data.weighting = "rows", {shard.path} has {weight:,.0f} times the weight of the '
+            f'with data.weighting = "rows", {shard_name} has {weight:,.0f} times the weight of the '
             f"mean provisioned shard, above the limit of {max_weight:,.0f}; split it among several "
             "workers, or provision a new job"
         )

@@ -24,6 +24,7 @@ from gradmesh.client.member_shards import (
     check_row_sketches,
     check_rows_are_new,
     check_shard_is_unused,
+    compute_updated_weights,
     describe_shard,
     find_predecessor,
     scale_row_count,
@@ -80,8 +81,8 @@ def add_member(
         others = _check_shard_is_new(cluster, member.index, shard, data_path)
         predecessor = find_predecessor(cluster, shard, data_path)
         row_count = scale_row_count(cluster, shard, others, predecessor)
-        check_objective_weight(cluster, shard, row_count)
         weight = cluster.kit.manifest.compute_objective_weight(row_count)
+        check_objective_weight(cluster, shard.path, weight)
         member = describe_added_member(cluster.kit.manifest, member, shard, weight)
         credentials = issue_certificate(authority, member.index)
         member = replace(member, public_key=get_public_key(credentials))
@@ -288,17 +289,15 @@ def _sign_update(
     cluster: Cluster, authority: Authority, member: Member, shard: ShardStatistics
 ) -> Kit:
     check_job_is_unfinished(cluster)
-    manifest, new_weight = cluster.kit.manifest, None
+    manifest, weights = cluster.kit.manifest, {}
     if manifest.job.data.weighting == "rows":
         indexes = cluster.membership.members.keys() - {member.index}
         others = describe_present_shards(cluster, indexes)
-        row_count = scale_row_count(cluster, shard, others, None)
-        check_objective_weight(cluster, shard, row_count)
-        new_weight = manifest.compute_objective_weight(row_count)
-    weight = new_weight or cluster.membership.objective_weights[member.index]
+        weights = compute_updated_weights(cluster, member.index, shard, others)
+    weight = (cluster.membership.objective_weights | weights)[member.index]
     member = describe_added_member(manifest, member, shard, weight)
     return sign_amendment(
-        cluster.kit, authority, "update", member, shard, objective_weight=new_weight
+        cluster.kit, authority, "update", member, shard, objective_weights=weights
     )
 
 

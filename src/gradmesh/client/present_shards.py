@@ -1,7 +1,7 @@
 """The members' shards as they are now. The signed ones may have grown, or their files expired."""
 
 from collections import Counter
-from collections.abc import Collection
+from collections.abc import Collection, Mapping
 from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
@@ -30,6 +30,7 @@ from gradmesh.worker.query_handler import Query
 class PresentShard(NamedTuple):
     """`fingerprint` and `row_count` are from its worker's report, if there is one.
 
+    If that report precedes an "update", `row_count` is the update's.
     `path` is set if this machine has the shard.
     """
 
@@ -58,6 +59,8 @@ class PresentShard(NamedTuple):
 def describe_present_shards(cluster: Cluster, indexes: Collection[int]) -> dict[int, PresentShard]:
     reports, shards = _fetch_reports(cluster, needs_all=True), {}
     signed_shards = cluster.kit.get_signed_shards()
+    outdated_indexes = _find_outdated_reports(cluster, reports)
+    signed_counts = get_amended_row_counts(cluster)
     id_counts = Counter(shard.location.id for shard in signed_shards.values())
     for index in indexes:
         path, shard_id = None, signed_shards[index].location.id
@@ -69,12 +72,22 @@ def describe_present_shards(cluster: Cluster, indexes: Collection[int]) -> dict[
         report = reports.get(index, WorkerReport(index, 0))
         path = path if path and path_exists(path) else None
         shards[index] = PresentShard(_get_fingerprint(report), report.row_count, path)
+        if index in outdated_indexes:
+            shards[index] = PresentShard((), None if path else signed_counts.get(index), path)
     return shards
+
+
+def get_amended_row_counts(cluster: Cluster) -> dict[int, int]:
+    """Return the rows that each shard had at its latest "add" or "update"."""
+    records = (record for record in cluster.kit.list_records() if record.shard_row_count)
+    return {record.amendment.member.index: record.shard_row_count for record in records}
 
 
 def fetch_fingerprints(cluster: Cluster) -> dict[int, ShardFingerprint]:
     """This asks few workers and reads no shard, so that nothing delays a revocation."""
-    return {i: _get_fingerprint(r) for i, r in _fetch_reports(cluster, needs_all=False).items()}
+    reports = _fetch_reports(cluster, needs_all=False)
+    outdated_indexes = _find_outdated_reports(cluster, reports)
+    return {i: _get_fingerprint(r) for i, r in reports.items() if i not in outdated_indexes}
 
 
 def _get_fingerprint(report: WorkerReport) -> ShardFingerprint:
@@ -82,16 +95,21 @@ def _get_fingerprint(report: WorkerReport) -> ShardFingerprint:
 
 
 def _fetch_reports(cluster: Cluster, *, needs_all: bool) -> dict[int, WorkerReport]:
-    """The report of a dead member outlasts it. One from before an "update" is left out."""
+    """The report of a dead member outlasts it."""
     result = cluster.query_members()
     answers = list(result.answers)
     if answers and needs_all:
         view, query = select_view(result.statuses, cluster), Query(attachment="none")
         answers += query_all_workers(cluster.kit, cluster.get_addresses(), query, view).answers
+    return {report.index: report for report in collect_reports(cluster, answers)}
+
+
+def _find_outdated_reports(cluster: Cluster, reports: Mapping[int, WorkerReport]) -> set[int]:
+    """Return the workers whose report describes their shard before its latest "update"."""
     amendments = cluster.membership.amendments
     versions = {a.member.index: a.version for a in amendments if a.action == "update"}
     return {
-        report.index: report
-        for report in collect_reports(cluster, answers)
-        if not report.files or report.files.membership_version >= versions.get(report.index, 0)
+        index
+        for index, report in reports.items()
+        if report.files and report.files.membership_version < versions.get(index, 0)
     }

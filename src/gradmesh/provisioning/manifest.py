@@ -179,6 +179,8 @@ class AmendmentRecord(Struct, frozen=True, kw_only=True):
     format_version: Literal[1] = 1
     amendment: Amendment
     row_count: int = 0
+    # The shard's own count. `row_count` of an "add" is relative to the members' growth.
+    shard_row_count: int = 0
     shard_fingerprint: ShardFingerprint = ()
     row_digest: str = ""
     shard_location: ShardLocation = ShardLocation()

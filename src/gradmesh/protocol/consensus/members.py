@@ -4,6 +4,7 @@ from collections.abc import Callable, Collection, Iterable, Mapping
 from typing import Literal
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from gradmesh.protocol.wire.settings import Overrides
 from gradmesh.protocol.wire.signatures import compute_digest
@@ -57,7 +58,7 @@ class Amendment(Struct, frozen=True):
         checkpoint_index: The entry whose checkpoint a "restore" continues from.
         predecessor_index: The former member whose shard, and so whose debt, an added one takes.
         overrides: The new values of a "set" or a "finish".
-        objective_weight: The member's weight from an "update" on. None keeps it.
+        objective_weights: The members' weights that an "update" changes.
     """
 
     version: int
@@ -69,7 +70,7 @@ class Amendment(Struct, frozen=True):
     checkpoint_index: int = 0
     predecessor_index: int | None = None
     overrides: Overrides = {}
-    objective_weight: float | None = None
+    objective_weights: dict[int, float] = {}
 
 
 class AmendmentConflictError(ValueError):
@@ -138,14 +139,14 @@ class Membership:
                 raise AmendmentConflictError(self.version)
             index = amendment.member.index
             is_update = amendment.action == "update" and index in self.members
+            for member_index, weight in amendment.objective_weights.items():
+                self._update_weight(member_index, weight)
             if amendment.action == "add" or is_update:
                 self.members[index] = amendment.member
             elif amendment.action == "allow":
                 self.allowances[index] = amendment.allowance
             elif amendment.action in ("remove", "revoke"):
                 self.former_members[index] = self.members.pop(index, amendment.member)
-            if is_update and amendment.objective_weight is not None:
-                self._update_weight(index, amendment.objective_weight)
             if amendment.action == "revoke":
                 self.revoked_indexes.add(index)
             self.overrides = self.overrides | amendment.overrides
@@ -158,6 +159,12 @@ class Membership:
 
     def _update_weight(self, index: int, weight: float) -> None:
         """It replaces the dictionaries, which the copies of earlier versions share."""
+        member, ratio = self.members[index], weight / (self.objective_weights.get(index) or 1.0)
+        self.members[index] = replace(
+            member,
+            label_deviation=ratio * member.label_deviation,
+            residual_deviation=ratio * member.residual_deviation,
+        )
         self._initial_weights = self._initial_weights | {index: self.get_initial_weight(index)}
         self.updated_weights = self.updated_weights | {index: weight}
         self.objective_weights = self.objective_weights | {index: weight}

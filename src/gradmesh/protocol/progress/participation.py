@@ -74,8 +74,8 @@ def amend_workers(workers: Table, amendment: Amendment, membership: Membership) 
         workers["is_member"][index] = False
     elif amendment.action == "update":
         _record_rate(workers, amendment.member)
-        if amendment.objective_weight is not None:
-            workers["objective_weight"][index] = amendment.objective_weight
+        for member_index, weight in amendment.objective_weights.items():
+            workers["objective_weight"][member_index] = weight
     elif amendment.action == "add":
         add_member(workers, amendment.member, membership)
         if (predecessor := amendment.predecessor_index) is not None:

@@ -91,8 +91,8 @@ class _TransitionBuilder:
             self._snapshots[index] = replace(item, model=model)
         if amendment.action in ("set", "finish"):
             self._change_settings(amendment)
-        if amendment.objective_weight is not None:
-            # The totals have the former weight.
+        if amendment.objective_weights:
+            # The totals have the former weights.
             self._invalidate_totals()
         if not steering.keeps_steps_repeatable(amendment):
             self._prevent_restores()
