@@ -4,7 +4,9 @@ import threading
 import time
 from contextlib import closing
 from types import SimpleNamespace
+from unittest.mock import MagicMock, Mock, patch
 
+import msgspec
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -19,8 +21,9 @@ from gradmesh.monitoring.quality import Quality, QualityBoard, WorkerReport, sum
 from gradmesh.protocol import Gradient, GradientTask, sign_statement
 from gradmesh.provisioning.provision import provision_job
 from gradmesh.simulation.signer import KeyedHashSigner
-from gradmesh.worker import scoring_learner
+from gradmesh.worker import quality_gossip, scoring_learner
 from gradmesh.worker.scoring_learner import ScoringLearner
+from gradmesh.worker.shard_learner import ShardLearner
 from tests.monitoring.fixtures import create_member, create_sample
 from tests.monitoring.test_live_job import create_page, scrape_metrics
 from tests.workspace import wait_until
@@ -66,6 +69,37 @@ def test_a_relay_cannot_forge_another_workers_report():
         with pytest.raises(ValueError):
             merge_reports(board, envelope)
     assert merge_reports(board, sign_report(WorkerReport(1, 19, 7.0))) == (report,)
+
+
+def create_gossip(index, row_time):
+    """Return that of a member of a job of two workers in round 20, and its board."""
+    learner = Mock(ShardLearner)
+    learner.create_report = lambda *arguments: WorkerReport(*arguments, row_time)
+    components = MagicMock(learner=learner, **{"node.index": index, "node.state.plan.round": 20})
+    components.membership.members = dict.fromkeys(range(2))
+    components.history_recorder.quality_board = board = QualityBoard()
+    with patch.object(quality_gossip, "CertificateSigner", return_value=KeyedHashSigner(index)):
+        return quality_gossip.QualityGossip(components, Mock()), board
+
+
+def receive_envelopes(gossip, envelopes):
+    gossip.receive_reports(0, quality_gossip._MAGIC + msgspec.msgpack.encode(list(envelopes)))
+
+
+NEVER_EXPIRES = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="no report can have a higher round"
+)
+
+
+@pytest.mark.parametrize("false_round", [10**9, pytest.param(2**48, marks=NEVER_EXPIRES)])
+def test_false_report_from_the_future_is_replaced_by_the_next_true_one(false_round):
+    """Worker 1 has signed it while it ran tampered code. Worker 7 is no member."""
+    (other, board), (repaired, repaired_board) = create_gossip(0, 1.0), create_gossip(1, 6.0)
+    receive_envelopes(other, [sign_report(WorkerReport(i, false_round, 5.0)) for i in (1, 7)])
+    receive_envelopes(repaired, board.envelopes.values())
+    repaired.send_if_due()
+    receive_envelopes(other, repaired_board.envelopes.values())
+    assert [(item.index, item.newest_row_time) for item in board.list_reports()] == [(1, 6.0)]
 
 
 def test_all_workers_keep_the_same_of_two_reports_of_one_round():

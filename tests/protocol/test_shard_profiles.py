@@ -61,7 +61,7 @@ def test_added_updated_and_removed_members_change_the_rate_of_the_job():
     assert deviations == pytest.approx({0: -0.001, 2: -0.009, 3: 0.01, 4: 0})
 
 
-@pytest.mark.parametrize("hotspot_count", [1, 2, 3, 4])
+@pytest.mark.parametrize("hotspot_count", [1, 2, 3, 4, 5, 6])
 def test_other_hotspots_do_not_widen_the_allowance_of_a_networks_shifted_one(hotspot_count):
     """The hotspots have 95% of the positives. The first one also has shifted features."""
     rates = np.where(np.arange(20) < hotspot_count, 19 / hotspot_count, 1 / (20 - hotspot_count))
@@ -71,7 +71,7 @@ def test_other_hotspots_do_not_widen_the_allowance_of_a_networks_shifted_one(hot
     ]
     shard = compute_job_profile(create_membership(members), RATE).shards[0]
     scaled_deviation = shard.label_deviation * np.sqrt(3**2 - MAX_COMMON_SCALE**2)
-    expected = min(0.85 * shard.label_deviation, 0.6 * 19 * RATE)
+    expected = np.clip(0.85 * shard.label_deviation, 0.15 * 19 * RATE, 0.6 * 19 * RATE)
     assert shard.capped_fraction * scaled_deviation == pytest.approx(expected)
 
 

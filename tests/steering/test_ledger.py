@@ -136,11 +136,22 @@ def test_a_continuous_worker_is_named_for_longer_than_it_was_absent(worker_count
     log.append_rounds(absent_count)
     assert log.summarize_weights().missing_workers == (1,)
     while log.summarize_weights().missing_workers == (1,):
-        log.append_rounds(50)
+        log.append_rounds(10)
     assert not log.summarize_weights().missing_workers
     assert log.compute_shares()[1] > 0.999
-    assert log.plan.round == log.plan.position <= 1000 + 6 * absent_count
+    # Among few workers, a repayment takes longer. 270 rounds are 2.7 times `decay_rounds`.
+    max_round = 1000 + 5 * absent_count + 270 * (worker_count == 3)
+    assert log.plan.round == log.plan.position <= max_round
     assert not log.plan.weight_factors and not log.events
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its repayment is a long surplus")
+def test_a_continuous_worker_is_named_for_at_most_four_times_its_absence():
+    log = create_continuous_log(2)
+    log.append_rounds(1000)
+    log.append_rounds(500, absent=[1])
+    log.append_rounds(4 * 500 + 270)
+    assert not log.summarize_weights().missing_workers
 
 
 def test_a_continuous_worker_has_its_weight_once_it_has_been_back_for_the_window():
@@ -158,14 +169,20 @@ def test_a_continuous_worker_has_its_weight_once_it_has_been_back_for_the_window
     assert log.summarize_weights().missing_workers == ()
 
 
-def test_the_weight_in_a_continuous_model_is_that_in_its_average_until_the_result():
+LEAVES_SURPLUS = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the result has too much of a recent repayment"
+)
+
+
+@pytest.mark.parametrize("absent_count", [20, pytest.param(40, marks=LEAVES_SURPLUS)])
+def test_the_weight_in_a_continuous_model_is_that_in_its_average_until_the_result(absent_count):
     log = create_continuous_log()
     log.append_rounds(1000)
-    log.append_rounds(20, absent=[1])
-    log.append_rounds(100)
+    log.append_rounds(absent_count, absent=[1])
+    log.append_rounds(present_count := 120 - absent_count)
     surpluses = [step.weight_factors.get(1, 1) - 1 for step in reversed(log.list_steps())]
     surplus = sum(0.02 * 0.98**age * value for age, value in enumerate(surpluses))
-    expected = (1 - (1 - 0.98**20) * 0.98**100 - surplus / 4) ** 4
+    expected = (1 - (1 - 0.98**absent_count) * 0.98**present_count - surplus / 4) ** 4
     assert log.summarize_weights().applied_weights[1] == pytest.approx(expected)
     log.append_amendment("finish")
     while (count := 1220 - log.plan.position) > 1:

@@ -1,5 +1,7 @@
 """Bugs that are planted in the engine must fail the audit, the history checker and the fuzzer."""
 
+from operator import attrgetter
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -11,10 +13,11 @@ from gradmesh.protocol.consensus.committer import Committer
 from gradmesh.protocol.consensus.terms import Election
 from gradmesh.protocol.progress import participation, replica, transitions
 from gradmesh.protocol.progress.job_log import JobLog
+from gradmesh.protocol.progress.ledger import Ledger
 from gradmesh.protocol.reduce import aggregator, proposals, summing
 from gradmesh.protocol.reduce.blocks import encode_vector
 from gradmesh.protocol.wire.vectors import encode_gaps
-from gradmesh.simulation.faults import DiskLoss, DiskRollback, Kill, Partition, PowerLoss
+from gradmesh.simulation.faults import DiskLoss, DiskRollback, FaultPlan, Kill, Partition, PowerLoss
 from gradmesh.simulation.simulated_disk import SimulatedDisk
 from gradmesh.simulation.weight_test import QuadraticLearner, create_topology, create_weight_test
 from gradmesh.verification.fuzz.cases import FuzzCase
@@ -321,3 +324,23 @@ def test_first_result_of_an_extended_job_that_overstates_a_weight(monkeypatch):
     wrap_function(monkeypatch, publication, "summarize_weights", summarize_first_result)
     scenario = create_weight_test(create_settings(30), FLAT)
     assert "shares" in dict(check_trial(Trial(FuzzCase(scenario, extended_rounds=40))).violations)
+
+
+@pytest.mark.parametrize("has_bug", [False, True])
+def test_finish_that_drops_the_steps_which_a_repair_repeats(monkeypatch, has_bug):
+    def finish_after_restore(original):
+        plan = trial.entries[-1].header.plan if trial.entries else None
+        if plan and plan.round > plan.position + 20 and not simulator.membership.version:
+            overrides = {"training.decay_rounds": 10}
+            simulator.issue_amendment(Amendment(0, "finish", FLAT[1][0], overrides=overrides))
+        return original()
+
+    if has_bug:
+        monkeypatch.setattr(Ledger, "reached_position", property(attrgetter("model.max_position")))
+    settings = create_settings(100, liveness_timeout_seconds=0.3)
+    faults = FaultPlan(faults=[Kill(workers=(1,), start=0.1, end=0.6)])
+    trial = Trial(FuzzCase(create_weight_test(settings, FLAT, faults=faults)))
+    wrap_function(monkeypatch, simulator := trial.simulator, "step", finish_after_restore)
+    rules = {rule for rule, _ in check_trial(trial).violations}
+    assert simulator.membership.version == 1
+    assert "replay" in rules if has_bug else not rules
