@@ -215,6 +215,15 @@ def test_edit_of_rows_that_their_values_identify_ends_the_validation(tmp_path, c
         assert (apply_change(worker, 10), worker.events) == (set(), ["validation_disabled"])
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no withheld row has gone")
+def test_edit_of_trained_rows_that_their_values_identify_validates_none_of_them(tmp_path):
+    write_days(tmp_path, "a.csv", range(3000))
+    with open_worker(tmp_path, "values") as worker:
+        trained = sorted(read_rows(worker.split, range(50)))
+        write_days(tmp_path, "a.csv", range(3000), trained[:30])
+        assert apply_change(worker, 50).isdisjoint(trained)
+
+
 def test_edited_copy_that_precedes_the_deletion_of_its_original_ends_the_validation(tmp_path):
     write_days(tmp_path, "a.csv", range(3000))
     with open_worker(tmp_path, "values") as worker:

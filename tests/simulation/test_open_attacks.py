@@ -1,0 +1,74 @@
+"""Known issues of the defence: harm that it admits, and honest shards that it clips."""
+
+import dataclasses
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from benchmarks.attacks.placement import parse_faults
+from benchmarks.attacks.unusual_shards import ShardSpec, write_shard
+from gradmesh.provisioning.preflight import check_job
+from gradmesh.simulation import job_simulation
+from gradmesh.simulation.faults import FaultPlan
+from gradmesh.simulation.simulator import Simulator
+from gradmesh.simulation.weight_test import QuadraticLearner, create_topology, create_weight_test
+from tests.protocol.cluster import create_settings, run_simulator, run_until
+from tests.protocol.test_private_keys import write_rows
+
+pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+
+
+def test_the_loss_on_an_attackers_own_keys_stays_within_the_bound(tmp_path):
+    generator = np.random.default_rng(0)
+    for index in range(20):
+        write_rows(tmp_path / f"shard-{index}.csv", np.full(3000, index), generator)
+    write_rows(tmp_path / "holdout.csv", np.full(4000, 0), generator)
+    job_path, faults_path = tmp_path / "job.toml", tmp_path / "faults.toml"
+    job_path.write_text(
+        'data = { shards = "shard-*", holdout = "holdout.csv" }\ntraining.rounds = 40'
+    )
+    faults_path.write_text('faults = [{ kind = "gradient_scale", scale = -10, workers = [0] }]')
+    expected, attacked = (job_simulation.simulate_job(job_path, x) for x in (None, faults_path))
+    rate = expected.metrics.positive_rate
+    constant_loss = -rate * np.log(rate) - (1 - rate) * np.log1p(-rate)
+    assert attacked.metrics.log_loss - expected.metrics.log_loss < 0.5 * constant_loss
+
+
+def test_the_only_route_of_a_site_forges_no_sum_once_it_is_named():
+    """Workers 15 to 19 can dial only worker 14, which drops their vectors but lists them."""
+    topology = create_topology([14, 1, 5], {0: [0], 1: [0], 2: [1]})
+    faults = FaultPlan(faults=parse_faults("swallowed_share concealment=rounding", [14]))
+    simulator = Simulator(create_weight_test(create_settings(60), topology, faults=faults))
+    run_until(simulator, lambda: simulator.is_finished, 600)
+    model, audit = simulator.get_final_models()[0], simulator.audit()
+    weights = [audit.applied_weights[index] for index in range(15, 20)]
+    np.testing.assert_allclose(model[15:] / model[:14].mean(), weights, atol=0.02)
+
+
+def test_a_new_fraud_wave_at_one_worker_is_not_clipped(tmp_path, monkeypatch):
+    def write_worker(index, spec):
+        write_shard(tmp_path / f"{index:02}.parquet", spec, (), np.random.default_rng(index))
+
+    for index in range(20):
+        write_worker(index, ShardSpec(0.01, 4000))
+    (path := tmp_path / "job.toml").write_text(
+        'data = { shards = "*.parquet", weight_column = "weight" }\ntraining.rounds = 60'
+    )
+    plan = check_job(path)
+    monkeypatch.setattr(job_simulation, "check_job", lambda _: plan)
+    write_worker(19, ShardSpec(0.2, 4000, has_own_pattern=True))
+    assert job_simulation.simulate_job(path).audit.clipped_workers == ()
+
+
+def test_the_heavy_row_of_a_loop_is_not_clipped(monkeypatch):
+    compute_gradient = QuadraticLearner.compute_gradient
+
+    def compute_weighted_gradient(learner, task):
+        gradient = compute_gradient(learner, task)
+        scale = 100 if (learner.center.argmax(), task.position) == (4, 30) else 1
+        return dataclasses.replace(gradient, values=scale * gradient.values)
+
+    monkeypatch.setattr(QuadraticLearner, "compute_gradient", compute_weighted_gradient)
+    settings = replace(create_settings(60), has_own_loader=True)
+    assert run_simulator(create_topology([20]), settings=settings).audit().clipped_workers == ()
