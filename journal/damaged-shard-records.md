@@ -6,6 +6,6 @@
 
 **Cause.** That file and `shard-files.json` counted as lost only if they were no valid JSON. Most flips in a digest, a size or a step index leave it valid.
 
-**Fix.** Both end in a checksum field, and a mismatch counts as a lost file, which the start replaces. Earlier releases ignore the field, and their files have none. The replacement is not logged.
+**Fix.** Both end in a checksum field, and a mismatch counts as a lost file, which the start replaces. Earlier releases ignore the field, and their files have none. The start logs `damaged_record`.
 
-**Test.** `tests/storage/test_checked_json.py` flips every bit of both files.
+**Test.** `tests/storage/test_checked_json.py` flips every bit of both files. `test_a_damaged_record_is_logged_and_replaced` runs a worker.

@@ -4,7 +4,6 @@ import math
 import os
 from collections import defaultdict
 from collections.abc import Callable
-from contextlib import suppress
 from pathlib import Path
 from typing import Literal, NamedTuple
 
@@ -121,15 +120,17 @@ class FileHistory:
     Attributes:
         replay_step_count: The history is exact from this many steps before its latest change on.
             Earlier changes are merged into the first one.
+        is_damaged: Whether the stored one was. It counts as lost, so the worker uses all files.
     """
 
     def __init__(self, path: Path, replay_step_count: int = 0) -> None:
         self._path = path
         self.replay_step_count = replay_step_count
-        self._stored = _HistoryFile(changes=[])
-        # A damaged history counts as a lost one, so the worker uses all current files.
-        with suppress(FileNotFoundError, ValueError):
+        self._stored, self.is_damaged = _HistoryFile(changes=[]), False
+        try:
             self._stored = decode_checked_json(read_file(path), _HistoryFile)
+        except (FileNotFoundError, ValueError) as error:
+            self.is_damaged = isinstance(error, ValueError)
 
     @property
     def is_empty(self) -> bool:

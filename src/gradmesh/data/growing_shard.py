@@ -103,6 +103,9 @@ class GrowingShard:
         self._cache_directory = cache_directory
         self._write_event = write_event
         self._history = FileHistory(state_directory / _HISTORY_FILE_NAME, replay_step_count)
+        if self._history.is_damaged:
+            message = f"{_HISTORY_FILE_NAME} is damaged, so all of the shard's present files apply"
+            write_event("damaged_record", message, logging.WARNING)
         self.has_history = not self._history.is_empty
         self._replay_steps: range | None = None
         self._closed = PolledEvent()

@@ -1,6 +1,6 @@
 """Recognition of a shard by the content of a few files, wherever it is and whatever it gained."""
 
-from collections.abc import Collection, Sequence
+from collections.abc import Callable, Collection, Sequence
 from contextlib import suppress
 
 import xxhash
@@ -26,10 +26,14 @@ class FileDigest(Struct, frozen=True, array_like=True):
 ShardFingerprint = tuple[FileDigest, ...]
 
 
-def compute_shard_fingerprint(files: Sequence[DataFile]) -> ShardFingerprint:
+def compute_shard_fingerprint(
+    files: Sequence[DataFile], report_progress: Callable[[], None] = lambda: None
+) -> ShardFingerprint:
     """Sample the largest file of each part of `files`, so that one outlasts a rolling window."""
-    sizes = list(map(_get_size, files))
-    digests = []
+    sizes, digests = [], []
+    for file in files:
+        sizes.append(_get_size(file))
+        report_progress()
     for part in range(_SAMPLE_FILE_COUNT):
         start, stop = (len(files) * bound // _SAMPLE_FILE_COUNT for bound in (part, part + 1))
         if start < stop:

@@ -101,7 +101,7 @@ def check_own_shard(
         has_update: Whether any "update" has signed this worker's shard.
         has_signed_rows: Reads the shard. It is called after an update, if `path` is the old shard.
     """
-    stored, files = _read_record(state_directory), list_data_files(path, errors={})
+    stored, files = _read_record(state_directory, write_event), list_data_files(path, errors={})
     fingerprints, signed = {i: shard.fingerprint for i, shard in shards.items()}, shards.get(index)
     signed_digest = signed and xxhash.xxh3_64_hexdigest(msgspec.json.encode(signed))
     is_updated = stored.signed_digest not in (None, signed_digest) and signed is not None
@@ -223,12 +223,15 @@ def save_shard_record(state_directory: Path, record: ShardRecord) -> None:
         write_atomically(state_directory / _RECORD_FILE_NAME, encode_checked_json(record))
 
 
-def _read_record(state_directory: Path) -> ShardRecord:
+def _read_record(state_directory: Path, write_event: EventWriter | None = None) -> ShardRecord:
     """Without a valid record, the signed fingerprints decide alone."""
     path = state_directory / _RECORD_FILE_NAME
     try:
         return decode_checked_json(read_file(path), ShardRecord)
-    except (FileNotFoundError, ValueError):
+    except (FileNotFoundError, ValueError) as error:
+        if write_event and isinstance(error, ValueError):
+            message = f"{path.name} is damaged, so only the signed fingerprints identify the shard"
+            write_event("damaged_record", message, logging.WARNING)
         return ShardRecord()
 
 

@@ -167,7 +167,9 @@ def run_worker(
                 learner = stack.enter_context(closing(scorer))
             if isinstance(shard, GrowingShard):
                 shard.start_scanning(manifest.job.data.rescan_seconds)
-            monitor = ShardMonitor(logged_kit, index, membership, shard_record)
+            monitor = ShardMonitor(
+                logged_kit, index, membership, shard_record, event_log.write_event
+            )
             stack.callback(monitor.close)
             yield ShardLearner(
                 learner,

@@ -58,8 +58,8 @@ class ShardLearner(LearnerWrapper):
 
     @property
     def rejected_files(self) -> tuple[str, ...]:
-        shard = self._shard
-        return (
+        shard, problems = self._shard, self._monitor.list_problems() if self._monitor else ()
+        return problems + (
             shard.rejected_files if isinstance(shard, GrowingShard) else shard.window_rows.problems
         )
 
