@@ -35,3 +35,26 @@ A first write after the last step only warns. Waiting for that code in every loo
 An independent test of these fixes restarted one worker of a loop with a fixed number of iterations. Only that worker had one to spare, and so kept its last write. If the others' state was certified, it raised a false `InputError` about a write from its own rows.
 A worker now accepts a final state that equals its own before that write, with the warning. If its state is certified instead, the others' warning is false, which I left.
 The test is `test_a_worker_accepts_the_result_of_one_that_has_left_before_its_last_write`.
+
+That warning now waits for the job's result, and is given only if the result lacks the write. The worker with the spare iteration also keeps its module, as the others do: it used to load the result, and so lost the clamp that it had under 0.6.0.
+
+The worker whose differing last write is certified still exits with 0. Below 20 workers one report certifies a checkpoint, because workers that round differently never have two equal ones.
+Comparing the writes first needs a further round after the job's last one. I did not build that.
+
+## A read of `is_finished` before the write
+
+An independent test of the clients printed its progress under `if optimizer.is_finished or ...`, and then applied a mask. That read ended the body, so the export was unmasked, without the documented warning: only a job that ended inside `step` looked for later writes.
+The next read of `is_finished`, or a `break`, now does so after either kind of end.
+
+The write itself cannot be kept. The read must wait for the job's end to be true, because a repair can still extend the job, and it looks exactly like the read after a loop, which the manual asks for.
+
+Test: `test_a_write_after_a_read_of_is_finished_is_reported`.
+
+## A variable that releases the iterator
+
+The same test left a loop over `progress = tqdm(...)` with `break`, quantized the module, and then assigned `progress` again. Any release by the loop's function counted as its `break`, so the quantized weights became the job's model.
+A release now counts only at an instruction with which a `for` statement drops its iterator. Any other gives the warning, and changes only the module.
+
+`test_a_later_start_has_the_write_after_the_last_step` had imitated a `break` with a `del` after the loop, which cannot be told from a later one. It now has a real `break`, with the same assertions.
+
+Tests: `test_code_after_the_loop_changes_only_its_own_module` and `test_a_for_statement_that_releases_the_iterator_keeps_the_last_write`.

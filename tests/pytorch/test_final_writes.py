@@ -97,7 +97,7 @@ def test_a_loop_ends_if_it_calls_step_in_an_exception_handler(provision_kits, tm
     assert optimizer.is_finished and model[0].item() == -(1 - 0.5**5)
 
 
-@pytest.mark.parametrize("ending", ["return", "close", "with"])
+@pytest.mark.parametrize("ending", ["return", "close", "with", "assignment"])
 def test_code_after_the_loop_changes_only_its_own_module(provision_kits, tmp_path, caplog, ending):
     provision_kits(tmp_path, 1, KEYS)
     model = nn.ParameterList([torch.zeros(1)])
@@ -111,6 +111,8 @@ def test_code_after_the_loop_changes_only_its_own_module(provision_kits, tmp_pat
             optimizer.step()
             model[0].detach().clamp_(max=0)
         model.half()[0].data.add_(7)
+        if ending == "assignment":
+            batches = None
         return None if ending == "return" else batches
 
     with optimizer if ending == "with" else closing(optimizer):
@@ -121,9 +123,45 @@ def test_code_after_the_loop_changes_only_its_own_module(provision_kits, tmp_pat
     assert load_file(path)["0"] == -LAST_ROUND
 
 
+@pytest.mark.parametrize("ending", ["break", "return", "islice", "generator"])
+def test_a_for_statement_that_releases_the_iterator_keeps_the_last_write(
+    provision_kits, tmp_path, ending
+):
+    provision_kits(tmp_path, 1, "rounds = 5\nlocal_steps = 1\n[network]\nlinger_seconds = 2")
+    model = nn.ParameterList([torch.zeros(1)])
+    paths = tmp_path / "kits/worker-0", tmp_path / "state"
+    optimizer = MeshOptimizer(model, torch.optim.SGD(model.parameters(), 1.0), *paths)
+    loader = DataLoader(range(9))
+
+    def run_body():
+        model[0].backward()
+        optimizer.step()
+        model[0].data.mul_(0.5)
+        return optimizer.round == 5 and ending != "islice"
+
+    def run_function():
+        for _ in islice(optimizer.iterate_batches(loader), 5):
+            if (is_last := run_body()) and ending == "return":
+                return
+            if is_last:
+                break
+
+    def iterate_rounds():
+        for _ in optimizer.iterate_batches(loader):
+            if run_body():
+                break
+            yield
+
+    with optimizer:
+        list(iterate_rounds()) if ending == "generator" else run_function()
+
+    gradmesh.export_model(paths[1], path := tmp_path / "model.safetensors")
+    assert load_file(path)["0"] == -(1 - 0.5**5)
+
+
 @pytest.mark.parametrize("counting_index", [0, 1])
 def test_a_worker_accepts_the_result_of_one_that_has_left_before_its_last_write(
-    provision_kits, tmp_path, counting_index
+    provision_kits, tmp_path, caplog, counting_index
 ):
     """As after a restart, only one of the workers has an iteration to spare."""
     provision_kits(tmp_path, 2, KEYS)
@@ -138,10 +176,12 @@ def test_a_worker_accepts_the_result_of_one_that_has_left_before_its_last_write(
                 optimizer.step()
                 model[0].data.clamp_(min=-5)
         gradmesh.export_model(paths[1], path := tmp_path / f"{index}.safetensors")
+        assert model[0].item() == -5
         return load_file(path)["0"].item()
 
     with ThreadPoolExecutor(2) as executor:
-        assert set(executor.map(run_worker, range(2))) in ({-5}, {-6})
+        (exported,) = set(executor.map(run_worker, range(2)))
+    assert (exported, caplog.text.count("lacks the program's writes")) in ((-5, 0), (-6, 2))
 
 
 def test_a_worker_with_an_empty_loader_takes_the_last_write(provision_kits, tmp_path):
@@ -162,6 +202,16 @@ def test_last_writes_that_differ_between_workers_are_refused(provision_kits, tmp
         ]
         with pytest.raises(InputError, match=f"differs from the job's in round {LAST_ROUND}"):
             futures[1].result()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one worker's state is certified")
+def test_last_writes_that_differ_are_refused_at_every_worker(provision_kits, tmp_path):
+    provision_kits(tmp_path, 2, KEYS)
+    with ThreadPoolExecutor(2) as executor:
+        futures = [
+            executor.submit(run_loop, tmp_path, i, lambda x, i=i: x.add_(9 * i + 1)) for i in (0, 1)
+        ]
+    assert all(isinstance(future.exception(), InputError) for future in futures)
 
 
 @pytest.mark.parametrize("mode", ['mode = "continuous"', "rounds = 100_000_000"])
@@ -197,7 +247,7 @@ def test_a_first_write_after_the_last_step_is_reported(provision_kits, tmp_path)
     model = nn.ParameterList([torch.zeros(1)])
     paths = tmp_path / "kits/worker-0", tmp_path / "state"
     optimizer = MeshOptimizer(model, torch.optim.SGD(model.parameters(), 1.0), *paths)
-    with optimizer, pytest.warns(RuntimeWarning, match="first write .* follows the job's last"):
+    with optimizer, pytest.warns(RuntimeWarning, match=r"first write .* follows the job's last"):
         for _ in optimizer.iterate_batches(DataLoader(range(9))):
             model[0].backward()
             optimizer.step()
@@ -211,6 +261,36 @@ def test_a_first_write_after_the_last_step_is_exported(provision_kits, tmp_path)
     test_a_first_write_after_the_last_step_is_reported(provision_kits, tmp_path)
     gradmesh.export_model(tmp_path / "state", path := tmp_path / "model.safetensors")
     assert load_file(path)["0"] == -LAST_ROUND / 2
+
+
+@pytest.mark.parametrize("form", ["iterator", "break", "while"])
+def test_a_write_after_a_read_of_is_finished_is_reported(provision_kits, tmp_path, form):
+    provision_kits(tmp_path, 1, KEYS)
+    model = nn.ParameterList([torch.zeros(1)])
+    paths = tmp_path / "kits/worker-0", tmp_path / "state"
+    optimizer = MeshOptimizer(model, torch.optim.SGD(model.parameters(), 1.0), *paths)
+
+    def create_batches():
+        if form == "while":
+            return iter(lambda: optimizer.is_finished, True)
+        return optimizer.iterate_batches(DataLoader(range(9)))
+
+    with optimizer, pytest.warns(RuntimeWarning, match="before it reads is_finished"):
+        for _ in create_batches():
+            model[0].backward()
+            optimizer.step()
+            is_finished = optimizer.is_finished
+            model[0].data.clamp_(min=-5)
+            if is_finished and form == "break":
+                break
+    assert model[0].item() == -5
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="that read waits for the job's end")
+def test_a_write_after_a_read_of_is_finished_is_exported(provision_kits, tmp_path):
+    test_a_write_after_a_read_of_is_finished_is_reported(provision_kits, tmp_path, "iterator")
+    gradmesh.export_model(tmp_path / "state", path := tmp_path / "model.safetensors")
+    assert load_file(path)["0"] == -5
 
 
 class FinalWriteProgram:

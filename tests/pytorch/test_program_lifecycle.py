@@ -246,16 +246,14 @@ def test_a_later_start_has_the_write_after_the_last_step(provision_kits, tmp_pat
     provision_kits(tmp_path, 1, f"rounds = 5\nlocal_steps = 1\n{network}")
     model, optimizer = start_worker(tmp_path, 0)
     with optimizer:
-        batches = optimizer.iterate_batches(DataLoader(range(9)))
-        for _ in batches:
+        iterators = [optimizer.iterate_batches(DataLoader(range(9)))]
+        for _ in iterators.pop() if ending == "break" else iterators[0]:
             model[0].backward()
             optimizer.step()
             model[0].data.mul_(0.5)
             if ending != "is_finished" and optimizer.round == 5:
                 break
-        if ending == "break":
-            del batches
-            assert optimizer.applied_weights
+        assert ending != "break" or optimizer.applied_weights
         assert ending != "later_read" or optimizer.is_finished
     later_model, optimizer = start_worker(tmp_path, 0)
     optimizer.close()

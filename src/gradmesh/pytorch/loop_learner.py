@@ -137,8 +137,10 @@ class LoopLearner:
         self._is_in_step = False
         # The parameters before this loop's writes after the last step, which no step compares.
         self._unwritten_parameters: FloatVector | None = None
-        # The job's state, if the program has left the loop without reading `is_finished`.
+        # The job's state, if a program has left its loop without reading `is_finished`.
         self._detached_state: LearnerState | None = None
+        # Whether that lacks a write which the module has.
+        self._lacks_writes = False
         # The loop's edits that the last step has not adopted.
         self._lost_edits: Settings = {}
 
@@ -152,6 +154,18 @@ class LoopLearner:
 
     def save_state(self) -> LearnerState:
         return self._detached_state or self._replica.save_state()
+
+    def has_late_writes(self) -> bool:
+        """Return whether the program has changed its module outside a body."""
+        # The module may have another type or device by now.
+        with suppress(RuntimeError, TypeError):
+            return self._replica.has_new_values()
+        return False
+
+    def report_missing_writes(self) -> None:
+        """Call it at the job's end, because another worker's state may have had those writes."""
+        if self._detached_state and self._lacks_writes:
+            logging.getLogger(__name__).warning(_MISSING_WRITES_MESSAGE)
 
     def compute_gradient(self, task: GradientTask) -> LoopCall[Gradient]:
         # The core ignores an error of a task with zero labels, and expects the next to repeat it.
@@ -218,6 +232,7 @@ class LoopLearner:
 
     def load_state(self, state: LearnerState) -> LoopCall[None]:
         if self._detached_state:
+            self._lacks_writes &= np.array_equal(state.parameters, self._detached_state.parameters)
             self._detached_state = state
             return
         if is_converted_state(state) and not self._has_initial_values:
@@ -227,7 +242,8 @@ class LoopLearner:
         # Another worker may have left its loop without reading `is_finished`.
         lacks_writes = unwritten is not None and np.array_equal(unwritten, state.parameters)
         if lacks_writes and not np.array_equal(state.parameters, self._replica.get_parameters()):
-            logging.getLogger(__name__).warning(_MISSING_WRITES_MESSAGE)
+            self._detached_state, self._lacks_writes = state, True
+            return
         self._replica.load_state(state, is_compared=unwritten is not None and not lacks_writes)
         if has_incomplete_edits(state):
             for _ in range(_CATCH_UP_COUNT * (not self._positions)):
@@ -263,7 +279,7 @@ class LoopLearner:
             replica.start_body(settings, position)
             self._is_in_step = False
             if not (final_result := (yield body)).loops_until_finished:
-                self._detach_module(state)
+                self._detached_state, self._lacks_writes = state, self.has_late_writes()
                 return
             outcome = self._finish_body(final_result, settings)
             self._writes.record_round(position, outcome.edits, has_written=False)
@@ -275,13 +291,6 @@ class LoopLearner:
                 replica.finish_body()
                 replica.keep_final_writes(earlier_values)
             self._unwritten_parameters = state.parameters if replica.is_exact else None
-
-    def _detach_module(self, state: LearnerState) -> None:
-        """The program keeps its module, which may have another type or device by now."""
-        self._detached_state = state
-        with suppress(RuntimeError):
-            if self._replica.has_new_values():
-                logging.getLogger(__name__).warning(_MISSING_WRITES_MESSAGE)
 
     def _attach_module(self, call: GradientTask | Step) -> LoopCall[None]:
         """An extension waits until the program enters a loop again."""
@@ -344,7 +353,6 @@ class LoopLearner:
             not self._positions,
         )
         self._replica.undo_final_writes(position)
-        self._has_final_writes = False
         self._retain_edits(schedule.edits, position)
         has_history = schedule.edits or self._future_edits or has_writes
         is_restart = self._is_first_round and position > 0

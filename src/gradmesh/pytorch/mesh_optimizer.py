@@ -22,7 +22,7 @@ from gradmesh.pytorch.background_worker import BackgroundWorker
 from gradmesh.pytorch.batches import count_epoch_positions, start_epoch
 from gradmesh.pytorch.fingerprint import LAYOUT_FILE_NAME, add_module_layout
 from gradmesh.pytorch.loop_learner import BodyResult, LoopLearner
-from gradmesh.pytorch.unwinding import find_loop_code, is_loop_unwinding
+from gradmesh.pytorch.unwinding import find_loop_code, is_loop_exiting, is_loop_unwinding
 from gradmesh.training.pytorch.flat_module import FlatModule, collect_parameters
 from gradmesh.training.pytorch.gradients import find_row_tables
 from gradmesh.training.pytorch.replica import Replica
@@ -31,8 +31,9 @@ from gradmesh.worker.lifecycle import get_worker_index
 from gradmesh.worker.publication import TrainedModel
 
 _LATE_WRITE_MESSAGE = (
-    "the loop's first write to the module follows the job's last step, so `gradmesh export` and "
-    "a later start lack it; save the module in this program"
+    "the module was written after the job's end, so `gradmesh export` and a later start lack that "
+    "write; save the module in this program. A loop must write before it reads is_finished, and "
+    "its first write cannot count if it follows the job's last step"
 )
 
 
@@ -97,8 +98,8 @@ class MeshOptimizer:
         # The exception that the program was handling at that `step`.
         self._handled_error: BaseException | None = None
         self._reads_round = self._loops_until_finished = False
-        # Whether the job has ended within `step`, and the loop has not read `is_finished` since.
-        self._was_in_last_step = False
+        # Whether the job has ended within the loop's latest `step` or read of `is_finished`.
+        self._may_write_late = False
         # Whether the loop has read `round` or `is_finished` since its last `step`.
         self._has_read_progress = False
         self.applied_weights: dict[int, float] = {}
@@ -118,7 +119,7 @@ class MeshOptimizer:
         )
         row_count = worker_kit.get_row_count(self.worker_index)
         indexes = worker_kit.create_membership().members.keys() - {self.worker_index}
-        learner = LoopLearner(
+        self._learner = LoopLearner(
             self._replica,
             worker_kit.manifest.compute_objective_weight(row_count),
             job.training,
@@ -130,7 +131,7 @@ class MeshOptimizer:
         warnings.filterwarnings("ignore", "GradScaler is going to stop passing", FutureWarning)
         worker_kit = add_module_layout(worker_kit, flat_module)
         self._worker = BackgroundWorker(worker_kit, state_path, flat_module.layout.parameter_count)
-        self._bodies = self._worker.run_calls(learner)
+        self._bodies = self._worker.run_calls(self._learner)
         self._start_body(None)
         # The calls of `step` that the job needs if no round repeats.
         self._planned_step_count = job.training.min_local_steps * (
@@ -158,10 +159,10 @@ class MeshOptimizer:
     @property
     def is_finished(self) -> bool:
         self._loops_until_finished = self._has_read_progress = True
+        self._report_late_write()
+        was_finished = self._is_finished
         self._finish_final_body()
-        was_in_last_step, self._was_in_last_step = self._was_in_last_step, False
-        if was_in_last_step and self._replica.has_new_values():
-            warnings.warn(_LATE_WRITE_MESSAGE, RuntimeWarning, stacklevel=2)
+        self._may_write_late = self._is_finished and not was_finished
         return self._is_finished
 
     @property
@@ -263,10 +264,11 @@ class MeshOptimizer:
                     if self._iterator_count == iterator_number:
                         self._batch_end_index = None
                 if is_closed:
-                    self._was_in_last_step = False
+                    is_break = is_loop_exiting(inspect.currentframe(), loop_code)
+                    self._may_write_late &= is_break
+                    self._report_late_write()
                     if self._worker.finish_loop and is_loop_unwinding(inspect.currentframe()):
                         self._worker.finish_loop = None
-                    is_break = find_loop_code(inspect.currentframe()) is loop_code
                     self._leave_final_body(keeps_writes=is_break)
                     return
                 if self.is_finished or self.step_index != end_index:
@@ -296,6 +298,11 @@ class MeshOptimizer:
         """The code after the loop may have changed the module too, as a calibration does."""
         if self._worker.finish_loop:
             self._finish_final_body(keeps_writes=keeps_writes)
+
+    def _report_late_write(self) -> None:
+        may_write_late, self._may_write_late = self._may_write_late, False
+        if may_write_late and self._learner.has_late_writes():
+            warnings.warn(_LATE_WRITE_MESSAGE, RuntimeWarning, stacklevel=3)
 
     def _check_step_count(self) -> None:
         """Refuse the end of a loop whose iterations would have sufficed without repeated rounds."""
@@ -344,7 +351,7 @@ class MeshOptimizer:
         self._start_body(
             BodyResult(mean_loss, self.step_index, is_loader_empty, *flags, zero_label_loss)
         )
-        self._was_in_last_step = self._is_finished and self._loops_until_finished
+        self._may_write_late = self._is_finished and self._loops_until_finished
 
     def _start_body(self, previous: BodyResult | None) -> None:
         """Execute the worker's calls until one needs the loop, or the job has ended."""
@@ -354,6 +361,7 @@ class MeshOptimizer:
         except StopIteration as stop:
             self._round = stop.value.position // self._training.scheduler_rounds
             self._is_finished = True
+            self._learner.report_missing_writes()
             self._report_result(stop.value)
             return
         position, self.step_index, self._remaining_step_count = body

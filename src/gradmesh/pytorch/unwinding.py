@@ -1,13 +1,28 @@
 """Tells a generator's finalizer how the loop over it has ended."""
 
+import dis
 import gc
 import inspect
 from types import CodeType, FrameType, TracebackType
 
+# The instructions with which a `for` statement releases its iterator, from Python 3.11 on.
+_LOOP_EXIT_NAMES = {"FOR_ITER", "END_FOR", "POP_TOP", "POP_ITER"}
+
 
 def find_loop_code(generator_frame: FrameType | None) -> CodeType | None:
-    """Return the function that resumes or closes the generator. After a `break`, they are equal."""
+    """Return the function that resumes the generator."""
     return next((frame.f_code for frame in reversed(_list_callers(generator_frame))), None)
+
+
+def is_loop_exiting(generator_frame: FrameType | None, loop_code: CodeType | None) -> bool:
+    """Return whether a `for` statement under `loop_code` closes the generator, as by `break`.
+
+    A variable can release it at any later time.
+    """
+    return find_loop_code(generator_frame) is loop_code and any(
+        dis.opname[frame.f_code.co_code[frame.f_lasti]] in _LOOP_EXIT_NAMES
+        for frame in _list_callers(generator_frame)
+    )
 
 
 def is_loop_unwinding(generator_frame: FrameType | None) -> bool:
