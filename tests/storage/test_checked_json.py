@@ -1,7 +1,8 @@
-"""A flipped bit in a worker's JSON records gives a lost record, and never another one."""
+"""A flipped bit in a JSON record gives a lost record, and never another one."""
 
 from pathlib import Path
 
+from gradmesh.client.reported_rounds import merge_reported_rounds
 from gradmesh.data.file_history import FileHistory, list_file_versions
 from gradmesh.provisioning.shard_identity import ShardRecord, _read_record, save_shard_record
 
@@ -34,3 +35,18 @@ def test_a_damaged_file_history_is_intact_or_empty(tmp_path):
         history = FileHistory(path)
         actual = history.last_change_step_index, history.get_files()
         assert actual in ((12, frozenset(files)), (0, frozenset()))
+
+
+def test_damaged_outbound_rounds_are_replaced(tmp_path, caplog):
+    merge_reported_rounds(tmp_path, rounds := {4: 58, 5: 157})
+
+    for _ in flip_each_bit(tmp_path / "outbound-rounds.json"):
+        caplog.clear()
+        assert merge_reported_rounds(tmp_path, rounds) == rounds
+        assert merge_reported_rounds(tmp_path, {4: 1, 5: 1}) == rounds
+        assert len(caplog.records) == 1
+
+
+def test_outbound_rounds_of_release_0_6_0_have_no_checksum(tmp_path):
+    (tmp_path / "outbound-rounds.json").write_text('{"4":58,"5":157}')
+    assert merge_reported_rounds(tmp_path, {4: 59, 5: 1}) == {4: 59, 5: 157}

@@ -5,15 +5,16 @@ knew the highest one may have failed since.
 """
 
 import fcntl
+import logging
 import os
 from pathlib import Path
 
-import msgspec
-
-from gradmesh.errors import InputError
+from gradmesh.storage.checked_json import decode_checked_json, encode_checked_json
 from gradmesh.storage.files import write_atomically
 
 _FILE_NAME = "outbound-rounds.json"
+
+_logger = logging.getLogger(__name__)
 
 
 def merge_reported_rounds(kit_directory: Path, rounds: dict[int, int]) -> dict[int, int]:
@@ -21,16 +22,22 @@ def merge_reported_rounds(kit_directory: Path, rounds: dict[int, int]) -> dict[i
     path, descriptor = kit_directory / _FILE_NAME, os.open(kit_directory, os.O_RDONLY)
     try:
         fcntl.flock(descriptor, fcntl.LOCK_EX)
-        stored = msgspec.json.decode(
-            path.read_bytes() if path.exists() else b"{}", type=dict[int, int]
-        )
+        stored = _read_rounds(path)
         merged = stored | {index: max(rounds[index], stored.get(index, 0)) for index in rounds}
         if merged != stored:
-            write_atomically(path, msgspec.json.encode(merged))
+            write_atomically(path, encode_checked_json(merged))
         return merged
-    except msgspec.DecodeError as error:
-        raise InputError(f"{path} is damaged ({error}); delete it") from error
     except OSError:
         return {}
     finally:
         os.close(descriptor)
+
+
+def _read_rounds(path: Path) -> dict[int, int]:
+    try:
+        return decode_checked_json(path.read_bytes(), dict[int, int])
+    except FileNotFoundError:
+        return {}
+    except ValueError as error:
+        _logger.warning("%s is damaged (%s), and is replaced from the workers' logs", path, error)
+        return {}
