@@ -3,10 +3,9 @@
 import pytest
 
 from gradmesh.errors import DivergenceError
-from gradmesh.simulation.faults import Stall
 from tests.compatibility import test_earlier_absences as earlier_absences
 from tests.data.splits import apply_change, open_worker, read_rows, write_rows
-from tests.protocol.cluster import count_rounds, create_simulator, run_simulator, run_to_position
+from tests.protocol.cluster import run_simulator
 from tests.protocol.slow_jobs import get_model
 from tests.protocol.test_divergence import replace_gradients
 
@@ -35,16 +34,3 @@ def test_an_unrecorded_absence_under_release_0_4_0_is_repaired_or_named(monkeypa
     simulator = earlier_absences.run_upgraded_job(300, 240, range(200, 230))
     model = get_model(simulator)
     assert model.min() > 0.98 * model.max() or simulator.audit().verdict != "passed"
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one duration sets the timeout")
-def test_the_others_train_on_if_a_workers_first_two_gradients_hang():
-    simulator, stall = create_simulator("flat", 10**6), Stall(workers=(1,), operation="gradients")
-    network = simulator.scenario.settings.network
-    simulator.inject_fault(stall)
-    run_to_position(simulator, 1)
-    simulator.remove_fault(stall)
-    simulator.queue.run_for(simulator.scenario.timing.round_seconds)
-    simulator.inject_fault(stall)
-    simulator.queue.run_for(network.work_timeout_seconds + network.start_timeout_seconds)
-    assert count_rounds(simulator, 1) > 0

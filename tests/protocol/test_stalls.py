@@ -12,11 +12,13 @@ from gradmesh.simulation.signer import KeyedHashSigner
 from gradmesh.simulation.weight_test import create_topology
 from tests.protocol.cluster import (
     assert_equal_weights,
+    count_rounds,
     create_simulator,
     get_final_state,
     get_term,
     list_events,
     list_nodes,
+    run_exactly_until,
     run_to_position,
     run_until,
 )
@@ -215,3 +217,19 @@ def test_outdated_and_forged_notices_end_no_worker():
     simulator.inject_fault(Kill(workers=(0, 1)))
     simulator.queue.run_for(10)
     assert simulator.workers[2].get_status().term.wait_reason == "quorum"
+
+
+@pytest.mark.parametrize("healthy_count", [0, 1])
+def test_a_workers_hung_first_gradient_does_not_lengthen_the_wait_for_a_later_one(healthy_count):
+    simulator, stall = create_simulator("flat", 10**6), Stall(workers=(1,), operation="gradients")
+    network = simulator.scenario.settings.network
+    simulator.inject_fault(stall)
+    run_to_position(simulator, 1)
+    contributor = simulator.workers[1].node.contributor
+    simulator.remove_fault(stall)
+    for _ in range(healthy_count):
+        finished_at = contributor.finished_at
+        run_exactly_until(simulator, lambda at=finished_at: contributor.finished_at > at)
+    simulator.inject_fault(stall)
+    simulator.queue.run_for(network.work_timeout_seconds + network.liveness_timeout_seconds)
+    assert count_rounds(simulator, 1) > 0

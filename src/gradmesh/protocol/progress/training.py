@@ -110,9 +110,12 @@ class Training:
         if self._has_joined and self.is_idle and not is_rejoining:
             self._start_gradient(context, now)
         stall_seconds = self._timeouts.compute_stall_seconds
+        gradient_seconds = stall_seconds(contributor.expected_seconds)
+        if not contributor.has_usual_duration:
+            gradient_seconds = min(gradient_seconds, stall_seconds(None))
         self.is_lagging = self.is_stalled = now >= min(
             min(replica.started_at, job_log.committer.started_at) + stall_seconds(),
-            contributor.started_at + stall_seconds(contributor.expected_seconds),
+            contributor.started_at + gradient_seconds,
         )
         if link:
             transfer_seconds = max(self._uploads.seconds, self._downloads.seconds)

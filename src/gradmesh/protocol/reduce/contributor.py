@@ -80,6 +80,11 @@ class Contributor:
     def is_computing(self) -> bool:
         return self.started_at < math.inf
 
+    @property
+    def has_usual_duration(self) -> bool:
+        """A single duration may be that of a gradient that has hung."""
+        return len(self._step_durations) > 1
+
     def discard_contributions(self) -> None:
         """For when the defence starts or ends, and when the log loses the entries of models."""
         self._contributions.clear()
@@ -148,7 +153,7 @@ class Contributor:
         self._task_model_number = plan.model_number
         self._task_key, self.started_at, self.expected_seconds = key, now, None
         if self._step_durations and not plan.needs_validation:
-            seconds = statistics.median_high(self._step_durations) * step_count
+            seconds = statistics.median_low(self._step_durations) * step_count
             self.expected_seconds = self._pause_seconds.get(plan.position, seconds)
         run = partial(compute_contribution, self._learner, task, self._index, context)
         return Compute("learner", run, partial(self._finish_gradient, task, pace), step_count)
