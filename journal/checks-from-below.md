@@ -35,3 +35,5 @@ attackers have secretly shown a child of the losing entry keeps its log, and nee
 
 `test_a_worker_that_alone_has_seen_a_commit_continues_after_a_fork` now shows that, as an expected failure. No tie-break repairs it: the next term's quorum may share only `f + 1` members with the one that voted, so it cannot tell which entry had a quorum.
 That needs a second round of votes for each entry, as in PBFT. The worker could discard its log by itself on the evidence of the two entries, but that would only automate the loss of its published round.
+
+[A later commit](forked-terms.md) has since fixed that.

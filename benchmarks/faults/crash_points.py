@@ -124,7 +124,7 @@ class CrashPointRecorder(FileRecorder):
             if record.round_input and record.round_input.parent == header.parent:
                 self.led_term = header.term
                 kinds["entry"], kinds["handover"] = True, header.next_term
-                kinds["first_entry"] = not header.commits_parent
+                kinds["first_entry"] = header.is_first_of_term
         return [kind for kind, applies in kinds.items() if applies]
 
     def reach_commit_stage(self, stage):

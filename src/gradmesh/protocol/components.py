@@ -147,7 +147,7 @@ class Components:
     def is_final(self) -> bool:
         """A later term can replace the entry that proves the end, and then needs votes again."""
         header = self.state.header
-        return self.is_over and (header is None or header.commits_parent)
+        return self.is_over and (header is None or header.committed_index > 0)
 
     def apply_overrides(self) -> None:
         """Timeouts change with the amendment's term, because wrong ones could prevent its entry."""

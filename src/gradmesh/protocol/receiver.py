@@ -77,7 +77,7 @@ class Receiver:
                 self._rounds.roles.receive_readiness(link, message)
             case messages.Entries():
                 # A worker votes for only one of two conflicting entries within their term.
-                last, head = message.entries[-1].id, parts.log.head
+                last, head = (message.descendants or message.entries)[-1].id, parts.log.head
                 is_conflict = (
                     last[:2] == head[:2] and last > head and head.term == self._rounds.roles.term
                 )

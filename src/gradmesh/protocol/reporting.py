@@ -134,8 +134,10 @@ def _list_members(node: Node) -> tuple[MemberStatus, ...]:
     connected_mask = node.roles.router.subtree_mask
     if node.links.live_links:
         connected_mask |= node.waits.find_connected_workers(node.roles, node.voter.is_starting)
+    # Where a term can fork, a voter has published one round less.
+    lag = int(node.election.roster.can_fork)
     for status in list_member_statuses(node.state.ledger, node.membership):
-        index, round_number = status.index, min(status.round, committed_round)
+        index, round_number = status.index, min(max(0, status.round - lag), committed_round)
         state: WorkerStateName = "training" if connected_mask >> index & 1 else "unreachable"
         if index == node.index:
             state, round_number = _get_own_state(node), node.job_log.durable_round

@@ -277,6 +277,7 @@ class RoundKeeper:
             state.voter_mask & ~state.clip_state.barred_mask,
             decode_mask(round_sum.contributors) | decode_mask(round_sum.empty) if round_sum else 0,
             decode_mask(round_sum.slow) if round_sum else 0,
+            state.header.term_length if state.header and state.entry.term == election.term else 0,
         )
 
     def _start_term(self, now: float, *, may_lead: bool) -> None:
@@ -343,7 +344,7 @@ class RoundKeeper:
             if header.round_sum and has_pushed:
                 parts.timeouts.record_round(now - roles.inbox.started_at)
             roles.inbox.record_duplicates(decode_mask(header.duplicates))
-            if not header.commits_parent:
+            if header.is_first_of_term:
                 slow_mask = decode_mask(header.round_sum.slow) if header.round_sum else 0
                 root_mask = present_mask & ~slow_mask & ~roles.narrow_mask
                 next_term = parts.election.find_next_term(root_mask)

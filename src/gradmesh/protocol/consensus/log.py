@@ -106,8 +106,7 @@ class ReplicatedLog:
 
     def publish_head(self) -> None:
         self.public_head, header = self.head, self._items[-1].header
-        if header.commits_parent:
-            self.committed_index = max(self.committed_index, header.parent.index)
+        self.committed_index = max(self.committed_index, header.committed_index)
 
     def move_base(self, base: EntryId) -> None:
         """Discard the entries up to a committed one."""

@@ -47,6 +47,8 @@ class Roster:
         site_orders: The members of each site, in a seeded order.
         attacker_count: The number `f` of tolerated attackers.
         signature_count: The roots that must sign a version, including the leader.
+        can_fork: Whether the roots that two such sets share can all be attackers, who could then
+            certify two entries with one index.
         cycle_length: A number of consecutive terms that contains every set of roots.
         view_change_count: The requests that end a term. Unlike a quorum, either half suffices, so
             that the half with the lowest index cannot exclude a larger group that overlaps it.
@@ -75,6 +77,8 @@ class Roster:
         self._dialer_orders: dict[str, list[int]] = {}
         self.signature_count = self._count_signatures() if self._spare_count else 1
         self._spare_count *= self.signature_count > 1
+        shared_count = 2 * self.signature_count - (3 * self._spare_count + 1)
+        self.can_fork = self.signature_count > 1 and shared_count <= self.attacker_count
 
     def get_leader(self, term: int) -> int:
         """Consecutive leaders are in different sites, so the loss of a site costs one term."""

@@ -189,6 +189,6 @@ def _append_item(
         StoredEntry(item.signed, item.byte_count, None, item.location, update, step_index)
     )
     state.states[header.index] = head
-    if header.commits_parent:
-        state.committed_index = header.parent.index
+    if header.committed_index > state.committed_index:
+        state.committed_index = header.committed_index
         state.states = prune_job_states(state.states, state.committed_index)

@@ -45,7 +45,7 @@ class Voter:
         self._was_trusted = committer.hard_state.is_trusted
         self._recovered_round = job_log.state.plan.round
         self._max_voted_round = max(self._recovered_round, committer.hard_state.min_round)
-        self._listing_term: int | None = None
+        self._listing: EntryId | None = None
         self._vote: Vote | None = None
         self._pending: list[_PendingVote] = []
         self._logged: Contribution | None = None
@@ -71,11 +71,12 @@ class Voter:
             self.is_starting &= not state.voter_mask >> self._job_log.owner.index & 1
         if committer.hard_state.is_trusted:
             return None
-        if header.term == self._listing_term:
-            committer.update_state(is_trusted=True)
-            committer.request_sync()
+        if self._listing and header.term == self._listing.term:
+            if header.committed_index >= self._listing.index:
+                committer.update_state(is_trusted=True)
+                committer.request_sync()
         elif self._incarnation in header.incarnations:
-            is_first, self._listing_term = self._listing_term is None, header.term
+            is_first, self._listing = self._listing is None, state.entry
             return self._find_lost_commits(header.parent.index, membership) if is_first else None
         return None
 

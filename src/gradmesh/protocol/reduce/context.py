@@ -18,6 +18,7 @@ class RoundContext:
         present_mask: The voters of `head` that are not barred. Only they get roles in a new term.
         contributor_mask: The workers in the sum of `head`, also with a stale total or no rows.
         slow_mask: `RoundSum.slow` of `head`.
+        term_length: `Header.term_length` of `head`, if that is of `term`.
     """
 
     settings: ProtocolSettings
@@ -30,6 +31,7 @@ class RoundContext:
     present_mask: int = 0
     contributor_mask: int = 0
     slow_mask: int = 0
+    term_length: int = 0
 
     @property
     def layout(self) -> VectorLayout:

@@ -188,7 +188,7 @@ class Cosigner:
         self, signed: SignedHeader, review: _Review, context: RoundContext
     ) -> None:
         header, rosters = signed.header, self._verifier.rosters
-        is_successor = header.commits_parent and header.index > (self._signed_index or 0)
+        is_successor = not header.is_first_of_term and header.index > (self._signed_index or 0)
         if self._signed_index is not None and not is_successor:
             self._refuse_entry(
                 signed, f"it does not follow entry {self._signed_index} of this term"

@@ -26,7 +26,7 @@ from gradmesh.protocol.reduce.proposals import (
 )
 from gradmesh.protocol.reduce.validity import select_pushes
 from gradmesh.protocol.wire.actions import ActionSink, Compute, Log
-from gradmesh.protocol.wire.entries import Entry, SignedHeader
+from gradmesh.protocol.wire.entries import FORK_COMMIT_LENGTH, Entry, SignedHeader
 from gradmesh.protocol.wire.masks import create_mask, decode_mask, list_indexes
 from gradmesh.protocol.wire.messages import Endorsement, Proposal
 from gradmesh.protocol.wire.pushes import Vote
@@ -283,7 +283,8 @@ class Leader:
         """Hand over to a leader that this one can dial, and so remains connected to."""
         context, first, links = self._inbox.context, self._first_context, self._links
         entry_count = context.head.index + 1 - first.head.index
-        length = max(2, context.settings.network.reroute_rounds)
+        min_length = FORK_COMMIT_LENGTH if context.roster.can_fork else 2
+        length = max(min_length, context.settings.network.reroute_rounds)
         if (entry_count < length and not self._is_slow) or not context.needs_totals:
             return None
         mask = create_mask(index for index, vote in votes.items() if not vote.incarnation)

@@ -73,6 +73,7 @@ def create_entry(
         plan=context.plan.create_summary(context.head.index),
         disputed_index=verdicts.disputed_index,
         rules_version=RULES_VERSION,
+        term_length=context.term_length + 1 if context.roster.can_fork else 0,
     )
     return ProposedEntry(Entry(SignedHeader(msgspec.msgpack.encode(header), {}), vector), result)
 

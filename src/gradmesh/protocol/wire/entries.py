@@ -18,6 +18,8 @@ RULES_VERSION = 5
 FIRST_RULES_VERSION = 4
 # One long push can also come from a corrupt row, without which the model lacks nothing.
 MAX_CLIP_MULTIPLIER = 16.0
+# Where a term can fork, this many of its entries commit the first ones. journal/forked-terms.md
+FORK_COMMIT_LENGTH = 4
 
 
 class EntryId(NamedTuple):
@@ -147,6 +149,7 @@ class Header(Struct, frozen=True, omit_defaults=True):
         disputed_index: That of a checkpoint on which too few workers agree. It ends the job.
         plan: The one after `parent`.
         rules_version: That of the rules which apply this entry. It never falls within a log.
+        term_length: The entries of its term up to this one, if `Roster.can_fork`, and otherwise 0.
     """
 
     term: Count
@@ -162,6 +165,7 @@ class Header(Struct, frozen=True, omit_defaults=True):
     disputed_index: Count | None = None
     plan: PlanSummary = PlanSummary()
     rules_version: Count = FIRST_RULES_VERSION
+    term_length: Count = 0
 
     @property
     def index(self) -> int:
@@ -172,9 +176,21 @@ class Header(Struct, frozen=True, omit_defaults=True):
         return self.term // TERMS_PER_VERSION
 
     @property
-    def commits_parent(self) -> bool:
-        """Whether a quorum has synced the parent in its own term, so that no leader can lose it."""
-        return self.parent.term == self.term
+    def is_first_of_term(self) -> bool:
+        return self.parent.term != self.term
+
+    @property
+    def committed_index(self) -> int:
+        """That of the newest ancestor which this entry proves that no leader can lose, or 0.
+
+        A quorum has synced the parent in its own term, so every later term continues from an entry
+        that is at least as new. After a fork, that may be the parent's sibling. Only one entry with
+        each index gets a quorum, so both have the same parent, unless one is a term's first entry.
+        Two first entries have indexes that differ by at most 1.
+        """
+        if self.term_length:
+            return self.parent.index - 1 if self.term_length >= FORK_COMMIT_LENGTH else 0
+        return 0 if self.is_first_of_term else self.parent.index
 
 
 class SignedHeader(Struct, frozen=True, array_like=True, dict=True):
