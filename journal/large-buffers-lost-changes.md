@@ -17,3 +17,17 @@ change would count it twice for a moving average. These are ratios to the exact 
 Test: `test_a_large_change_arrives_whole_in_the_next_rounds`.
 
 An independent test of this fix found a case that stays wrong, before and after it. Three real workers averaged 1,000, 1,000 and -2,000 in a buffer, and ended at 46.7 instead of 0: the limit cuts the third one's change in every round. It is an expected failure.
+
+## Changes that cancel
+
+The bias does not depend on the buffer's size: the median of the rest is as one-sided as the limit. I tried to limit only the mean, and no single worker's change.
+These are from a lockstep simulation of three workers, an average with the momentum 0.1 of 1,000, 1,000 and -2,000 with noise, and 60 rounds. The exact result is 0.
+
+| Rule | Mean | RMS error | With one slow worker | Largest value of the gradient |
+|---|---|---|---|---|
+| Limit each worker, for 100 or 40,000 values | 46.7 | 46.7 | 46.7 | 4 |
+| Limit only the mean | 0.0 | 1.3 | 22.1 | 204 |
+
+So that is exact without a slow worker, and I did not keep it. A buffer's change counts in the clip's norm, and would be 50 times larger there. From 20 workers on, the worker with the odd statistic would lose the weight of its whole gradient, which is worse than the bias.
+It would also drop the rest of a limited mean again, which is the bug above. Workers cannot keep that rest, because a late total would multiply it.
+The remedy is an absolute encoding of buffers, outside the clip's norm and with a bound of its own. That changes the steps of stored jobs and the defence.

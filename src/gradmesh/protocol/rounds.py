@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Iterable
+from functools import partial
 
 from gradmesh.errors import InputError
 from gradmesh.protocol.components import Components
@@ -15,7 +16,7 @@ from gradmesh.protocol.reduce.context import RoundContext
 from gradmesh.protocol.reduce.deadlines import Subtree
 from gradmesh.protocol.reduce.proposals import ProposedEntry
 from gradmesh.protocol.roles import TermRoles
-from gradmesh.protocol.wire.actions import Log
+from gradmesh.protocol.wire.actions import Compute, Log
 from gradmesh.protocol.wire.entries import CheckpointId, Header
 from gradmesh.protocol.wire.masks import decode_mask
 from gradmesh.protocol.wire.messages import TermCertificate
@@ -333,11 +334,9 @@ class RoundKeeper:
     def _observe_entry(self, header: Header, now: float) -> None:
         parts = self._parts
         if header.disputed_index is not None:
-            raise InputError(
-                f"the workers' states after entry {header.disputed_index} all differ, so none can "
-                "be trusted; make the optimizer's step and the loop's writes to the parameters "
-                "deterministic and independent of the worker's rows, and start a new job"
-            )
+            # After a learner's error, the worker still forwards this entry, and announces its exit.
+            fail = partial(_raise_dispute_error, header.disputed_index)
+            parts.emit(Compute("learner", fail, lambda *_: None))
         roles, has_pushed = self.roles, parts.voter.pushed_head == header.parent
         present_mask = decode_mask(header.voters) & ~parts.state.clip_state.barred_mask
         if header.term == roles.term:
@@ -351,3 +350,11 @@ class RoundKeeper:
                 roles.router.prepare_term(next_term, present_mask, slow_mask)
             required_mask = parts.state.plan.required_mask
             roles.watchdog.check_entry(header, present_mask, required_mask, has_pushed=has_pushed)
+
+
+def _raise_dispute_error(index: int) -> None:
+    raise InputError(
+        f"the workers' states after entry {index} all differ, so none can be trusted; make the "
+        "optimizer's step, its hooks and the loop's writes to the parameters deterministic and "
+        "independent of the worker's rows, and start a new job"
+    )
