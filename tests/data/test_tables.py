@@ -335,6 +335,42 @@ def test_partly_copied_commit_is_not_used(root, worker, tmp_path):
     assert worker.read_epoch() == list(range(20, 60))
 
 
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_rejected_version_blocks_only_its_own_table(root, worker, is_restarted):
+    def assert_epoch(expected):
+        for _ in range(2):
+            worker.shard.scan_directory()
+        assert worker.read_epoch() == list(expected)
+        if is_restarted:
+            worker.restart_shard()
+            assert worker.read_epoch() == list(expected)
+
+    for name, start in (("a", 0), ("a", 20), ("a2", 40)):
+        write_deltalake(root / name, create_rows(start, start + 20), mode="append")
+    worker.restart_shard()
+    DeltaTable(root / "a").update(updates={"label": "7"}, predicate="row = 3")
+    write_deltalake(root / "a", create_rows(100, 120), mode="append")
+    assert_epoch(range(60))
+    write_deltalake(root / "a2", create_rows(60, 80), mode="append")
+    assert_epoch(range(80))
+    pq.write_table(create_rows(80, 100), root / "plain.parquet")
+    assert_epoch(range(100))
+    DeltaTable(root / "a").update(updates={"label": "1"}, predicate="row = 3")
+    assert_epoch(range(120))
+
+
+def test_vacuumed_version_before_a_rejected_one_stays_whole(root, worker):
+    for name, start in (("a", 0), ("a", 20), ("b", 40)):
+        write_deltalake(root / name, create_rows(start, start + 20), mode="append")
+    worker.restart_shard()
+    DeltaTable(root / "a").update(updates={"label": "7"}, predicate="row = 3")
+    DeltaTable(root / "a").vacuum(0, dry_run=False, enforce_retention_duration=False)
+    write_deltalake(root / "b", create_rows(60, 80), mode="append")
+    for _ in range(3):
+        worker.shard.scan_directory()
+    assert worker.read_epoch()[:60] == list(range(60))
+
+
 @pytest.mark.parametrize("file_count", [1, 2])
 def test_restart_keeps_the_version_before_a_rejected_one(root, worker, file_count):
     for start in range(0, 20 * file_count, 20):

@@ -37,6 +37,11 @@ class DataFile(Struct, frozen=True, gc=False):
     def path(self) -> Path:
         return self.shard / self.name
 
+    @property
+    def table_prefix(self) -> str:
+        """The start of the names of its table's files. It is empty if `shard` is in that table."""
+        return self.name[: -len(self.table_entry.name)] if self.table_entry else ""
+
     def compute_table_digest(self) -> str:
         """Return an empty string for a file outside any table."""
         return self.table_entry.compute_digest() if self.table_entry else ""

@@ -104,8 +104,11 @@ class FileScanner:
         self._update_identities(accepted_files, files)
         return files
 
-    def scan_files(self, accepted_files: FileSet) -> FileListing | None:
+    def scan_files(self, accepted_files: FileSet, loaded_files: FileListing) -> FileListing | None:
         """Return the files to train on, or None if `accepted_files` stay in use.
+
+        Args:
+            loaded_files: Those in use. A table whose new version is invalid keeps its part of them.
 
         Raises:
             InputError: Loading the change would lose the rows of an overwritten file.
@@ -120,6 +123,7 @@ class FileScanner:
             for v, error in self._verdicts.copy().items()
             if v in files or v in accepted_files
         }
+        recorded_files = accepted_files
         accepted_files = frozenset(v for v in accepted_files if not self._verdicts.get(v))
         accepted = {version.name: version for version in accepted_files}
         new_files = files.keys() - accepted_files
@@ -141,8 +145,16 @@ class FileScanner:
             version.name: self._rewrite_scan_counts.get(version.name, 0) + 1
             for version in skipped_files - previous_files
         }
-        if any(version.table_digest for version in skipped_files):
-            return None
+        if prefixes := tuple({files[v].table_prefix for v in skipped_files if v.table_digest}):
+            kept = {v: file for v, file in loaded_files.items() if v.name.startswith(prefixes)}
+            # After a vacuum, only the present sampler has the whole previous version.
+            existing = {v for v, file in kept.items() if v in files or v == read_file_version(file)}
+            expected = {v for v in recorded_files if v.name.startswith(prefixes)}
+            if existing & accepted_files != expected:
+                return None
+            files = {v: file for v, file in files.items() if not v.name.startswith(prefixes)}
+            new_files, skipped_files = new_files & files.keys(), skipped_files & files.keys()
+            files |= kept
         if new_files == skipped_files and accepted.keys() <= {file.name for file in files}:
             return None
         # A removal waits one scan for new names, which may hold its rows after a compaction.

@@ -258,9 +258,9 @@ class GrowingShard:
         return sampler.read_batch(self._step_index)
 
     def _prepare_next_selection(self) -> None:
-        accepted_files = self._history.get_files()
+        accepted_files, latest = self._history.get_files(), self._latest_selection
         self._update_scanner_window()
-        files = self._scanner.scan_files(accepted_files)
+        files = self._scanner.scan_files(accepted_files, latest.listing if latest else {})
         if files == {}:
             raise GradmeshError(f"{self._path} has no valid file; check that it is mounted")
         if files is None or files.keys() == accepted_files:
