@@ -58,3 +58,8 @@ A release now counts only at an instruction with which a `for` statement drops i
 `test_a_later_start_has_the_write_after_the_last_step` had imitated a `break` with a `del` after the loop, which cannot be told from a later one. It now has a real `break`, with the same assertions.
 
 Tests: `test_code_after_the_loop_changes_only_its_own_module` and `test_a_for_statement_that_releases_the_iterator_keeps_the_last_write`.
+
+## A loop that never reads `is_finished`
+
+Its job ends inside the last `step`, so its export lacks the write after that, and nothing said so. If the loop has written before, `close` and the exit now give the warning.
+Keeping the write would also keep all code after such a loop. Test: `test_the_last_write_of_a_loop_that_never_reads_is_finished_is_reported`.

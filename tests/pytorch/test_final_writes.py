@@ -275,7 +275,7 @@ def test_a_write_after_a_read_of_is_finished_is_reported(provision_kits, tmp_pat
             return iter(lambda: optimizer.is_finished, True)
         return optimizer.iterate_batches(DataLoader(range(9)))
 
-    with optimizer, pytest.warns(RuntimeWarning, match="before it reads is_finished"):
+    with optimizer, pytest.warns(RuntimeWarning, match="before it reads that"):
         for _ in create_batches():
             model[0].backward()
             optimizer.step()
@@ -291,6 +291,22 @@ def test_a_write_after_a_read_of_is_finished_is_exported(provision_kits, tmp_pat
     test_a_write_after_a_read_of_is_finished_is_reported(provision_kits, tmp_path, "iterator")
     gradmesh.export_model(tmp_path / "state", path := tmp_path / "model.safetensors")
     assert load_file(path)["0"] == -5
+
+
+def test_the_last_write_of_a_loop_that_never_reads_is_finished_is_reported(
+    provision_kits, tmp_path
+):
+    provision_kits(tmp_path, 1, KEYS)
+    model = nn.ParameterList([torch.zeros(1)])
+    paths = tmp_path / "kits/worker-0", tmp_path / "state"
+    optimizer = MeshOptimizer(model, torch.optim.SGD(model.parameters(), 1.0), *paths)
+    for _ in range(LAST_ROUND):
+        model[0].backward()
+        optimizer.step()
+        model[0].data.clamp_(min=-5)
+    with pytest.warns(RuntimeWarning, match="must run until is_finished"):
+        optimizer.close()
+    assert model[0].item() == -5
 
 
 class FinalWriteProgram:

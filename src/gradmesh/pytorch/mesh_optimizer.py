@@ -32,8 +32,8 @@ from gradmesh.worker.publication import TrainedModel
 
 _LATE_WRITE_MESSAGE = (
     "the module was written after the job's end, so `gradmesh export` and a later start lack that "
-    "write; save the module in this program. A loop must write before it reads is_finished, and "
-    "its first write cannot count if it follows the job's last step"
+    "write; save the module in this program. A loop must run until is_finished, and write before "
+    "it reads that. Its first write cannot count if it follows the job's last step"
 )
 
 
@@ -351,7 +351,12 @@ class MeshOptimizer:
         self._start_body(
             BodyResult(mean_loss, self.step_index, is_loader_empty, *flags, zero_label_loss)
         )
-        self._may_write_late = self._is_finished and self._loops_until_finished
+        has_ever_written = self._replica.has_ever_written
+        self._may_write_late = self._is_finished and (
+            self._loops_until_finished or has_ever_written
+        )
+        if self._is_finished and has_ever_written:
+            self._worker.finish_loop = self._report_late_write
 
     def _start_body(self, previous: BodyResult | None) -> None:
         """Execute the worker's calls until one needs the loop, or the job has ended."""
