@@ -10,7 +10,7 @@
 The same case now passes in round 1,408 instead of 1,152, with 1.001.
 
 After a repayment, every memory has too much of the worker, because the surplus is more recent. At a long memory that counts with a quarter, since it takes only a part as much from each other worker.
-It leaves up to 9% too much, and saves about two more absences' time of being named.
+That left up to 9% too much, and [now counts in full](continuous-surplus.md).
 
 The clipped part of the moving average now follows the ledger's own account. It would otherwise have counted the clipped part of a surplus as lost weight.
 

@@ -14,6 +14,6 @@ My first estimate used the share of a recent step, and left a worker of four 5% 
 A debt that version 4 had cancelled in full stays so, and the job has `has_unverified_weights`. I first repaid those too. A stored job that was finished right after its upgrade then named a worker that 0.6.0 had long stopped naming.
 
 A second independent test found the estimate's limits: 0.91 after an outage of two of five workers, and 1.09 after an earlier `set` of the rate, both unreported.
-The ledger of version 4 has neither the missed rates nor the overlaps, so no conversion can be exact there. Such a job now has `has_unverified_weights` too.
+I believed that no log has the overlaps, and only set `has_unverified_weights`. [A later conversion](estimated-continuous-debts.md) bounds that error, and repays the cancelled debts too.
 
 **Test.** `test_a_continuous_job_repays_an_absence_from_before_the_upgrade`.

@@ -32,14 +32,11 @@ from tests.compatibility.archives import (
 )
 from tests.compatibility.test_resumption import replace_addresses
 from tests.progress.logs import JobLog
+from tests.progress.test_deviations import compute_max_deviation
 from tests.steering.test_ledger import create_continuous_log
 from tests.workspace import TIMEOUT_SECONDS, TRAIN
 
 RELEASE = "0.6.0"
-INEXACT = pytest.param(
-    "exact outage",
-    marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="no log has the overlap"),
-)
 
 
 class RecordedLog(msgspec.Struct):
@@ -127,9 +124,10 @@ def test_no_repair_after_the_upgrade_restores_across_an_earlier_set(workspace):
     assert upgrade_count > 10
 
 
-@pytest.mark.parametrize("case", ["exact", "restored", "cancelled", "outage", "rate", INEXACT])
-def test_a_continuous_job_repays_an_absence_from_before_the_upgrade(case):
-    log = create_continuous_log(4)
+def create_upgraded_log(worker_count, periods, window=None):
+    """Each period under release 0.6.0 has a step count, the absent workers, and a learning rate."""
+    log, previous_rate = create_continuous_log(worker_count), 1.0
+    log.settings = msgspec.structs.replace(log.settings, learning_rate=1.0, window=window)
     earlier = version4_ledger.create_ledger(log.settings, log.membership)
     with pytest.MonkeyPatch.context() as patch:
 
@@ -139,19 +137,46 @@ def test_a_continuous_job_repays_an_absence_from_before_the_upgrade(case):
             return Transition(convert_ledger(earlier), update, ())
 
         patch.setattr("tests.progress.logs.advance_ledger", advance_earlier_ledger)
-        log.append_rounds(50, rate=1.0)
-        if case == "rate":
-            log.append_amendment("set", overrides={"training.learning_rate": 0.5})
-        log.append_rounds(200, [2, 3] if "outage" in case else [2], rate=1.0)
-        log.append_rounds(400 if case == "cancelled" else 20, rate=1.0)
-    log.append_rounds(10, rate=1.0)
-    if case == "restored":
+        for step_count, absent, rate in periods:
+            if rate != previous_rate:
+                log.append_amendment("set", overrides={"training.learning_rate": rate})
+            log.append_rounds(step_count, absent, rate=rate, compute_seconds=1.0)
+            previous_rate = rate
+    log.append_rounds(10, rate=previous_rate)
+    return log
+
+
+@pytest.mark.parametrize(
+    ("periods", "is_restored", "is_exact"),
+    [
+        ([(50, [], 1), (200, [2], 1), (20, [], 1)], False, True),
+        ([(50, [], 1), (200, [2], 1), (20, [], 1)], True, True),
+        ([(50, [], 1), (200, [2], 1), (400, [], 1)], False, True),
+        ([(50, [], 1), (200, [2, 3], 1), (20, [], 1)], False, True),
+        ([(5, [], 1), (20, [2], 1), (300, [], 1)], False, True),
+        ([(50, [], 1), (60, [2], 1), (60, [2, 3], 1), (30, [3], 1)], False, True),
+        ([(50, [], 1), (60, [1], 1), (60, [2, 3], 1), (20, [], 1)], False, False),
+        ([(150, [], 1), (40, [2], 0.5), (20, [], 0.5)], False, False),
+        ([(50, [], 1), (40, [2], 1), (120, [], 0.5)], False, False),
+    ],
+    ids=["one", "restored", "old", "outage", "first", "overlap", "three", "after", "before"],
+)
+def test_a_continuous_job_repays_an_absence_from_before_the_upgrade(periods, is_restored, is_exact):
+    log = create_upgraded_log(5, periods)
+    if is_restored:
         log.append_amendment("restore", checkpoint_index=256)
     while log.summarize_weights().missing_workers:
-        log.append_rounds(10, rate=1.0)
-    assert log.summarize_weights().has_unverified_weights == (case != "exact")
-    if case in ("exact", "restored", "exact outage"):
-        assert log.compute_shares() == pytest.approx([1] * 4, abs=0.02)
+        log.append_rounds(10, rate=periods[-1][2])
+        assert log.plan.round < 5000
+    assert log.summarize_weights().has_unverified_weights != is_exact
+    assert log.compute_shares() == pytest.approx([1] * 5, abs=0.02)
+    assert max(compute_max_deviation(log, index) for index in (1, 2, 3)) < 0.025
+
+
+@pytest.mark.parametrize(("absent_count", "window"), [(5, None), (200, "5m")])
+def test_an_upgrade_repays_no_absence_that_the_model_cannot_lack(absent_count, window):
+    log = create_upgraded_log(5, [(50, [], 1), (absent_count, [2], 1), (600, [], 1)], window)
+    assert not log.summarize_weights().missing_workers and not log.plan.weight_factors
 
 
 def test_earlier_logs_convert_to_the_start_checkpoints_of_the_release(workspace, monkeypatch):
@@ -239,10 +264,11 @@ def test_early_stopping_keeps_its_best_version(workspace):
 
 
 def test_a_continuous_run_finishes_with_its_changed_settings(workspace):
+    """Worker 3 has missed 50 of its 224 steps, which release 0.6.0 had cancelled."""
     progresses = extract_job("continuous_run", RELEASE)
 
     gradmesh.finish_job("run")
-    workspace.run(*TRAIN)
+    assert "missing workers: [3]" in workspace.run(*TRAIN, exit_code=3)
 
     assert_resumed(progresses)
     assert gradmesh.get_settings("run")["training.batch_size"] == 96

@@ -111,10 +111,10 @@ def test_a_continuous_job_repays_an_absence_and_names_the_worker_until_then(star
     while log.summarize_weights().missing_workers:
         log.append_rounds(20, rate=1.0)
     deviations = compute_deviations(log, 1)
-    assert deviations.min() > -0.02 and deviations.max() < 0.09
+    assert deviations.min() > -0.02 and deviations.max() < 0.025
     assert compute_max_deviation(log, 0) < 0.02
-    assert log.compute_shares() == pytest.approx([1] * 6, abs=2e-3)
-    assert log.plan.round <= start + 5 * absent_count + 200 and not log.plan.weight_factors
+    assert log.compute_shares() == pytest.approx([1] * 6, abs=0.016)
+    assert log.plan.round <= start + 7 * absent_count + 200 and not log.plan.weight_factors
 
 
 @pytest.mark.parametrize("max_factor", [1.0, 1.07])
@@ -136,7 +136,7 @@ def test_a_continuous_job_does_not_count_a_partly_clipped_repayment_as_clipped_w
         factors = {i: min(1, 1.5 / factor) for i, factor in log.plan.weight_factors.items()}
         log.append_round(rate=1.0, clip_factors=factors)
     assert not log.summarize_weights().clipped_workers
-    assert log.compute_shares()[7] == pytest.approx(1, abs=2e-3)
+    assert log.compute_shares()[7] == pytest.approx(1, abs=0.02)
 
 
 @pytest.mark.parametrize("clip_factor", [0.1, 0.5, 0.55])

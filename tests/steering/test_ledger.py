@@ -138,9 +138,9 @@ def test_a_continuous_worker_is_named_for_longer_than_it_was_absent(worker_count
     while log.summarize_weights().missing_workers == (1,):
         log.append_rounds(10)
     assert not log.summarize_weights().missing_workers
-    assert log.compute_shares()[1] > 0.999
-    # Among few workers, a repayment takes longer. 270 rounds are 2.7 times `decay_rounds`.
-    max_round = 1000 + 5 * absent_count + 270 * (worker_count == 3)
+    assert log.compute_shares()[1] > 0.984
+    # Among few workers, a repayment takes longer.
+    max_round = 1000 + (8.5 if worker_count == 3 else 5.7) * absent_count
     assert log.plan.round == log.plan.position <= max_round
     assert not log.plan.weight_factors and not log.events
 
@@ -208,7 +208,7 @@ def test_a_successor_takes_over_the_missed_steps_of_a_continuous_worker():
     log.append_amendment("add", 6, predecessor_index=5)
     log.append_rounds(1000)
     assert log.summarize_weights().missing_workers == (6,)
-    log.append_rounds(600)
+    log.append_rounds(800)
     assert log.summarize_weights().missing_workers == ()
 
 

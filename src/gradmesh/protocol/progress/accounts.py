@@ -53,6 +53,7 @@ ACCOUNT_TYPE = np.dtype(
         ("last_round", "<i8"),  # The round after its latest step, or 0.
         ("absent_count", "<i8"),  # The steps since then.
         ("debt", "<f8"),  # In the unit of `ModelProgress.share`.
+        ("debt_error", "<f8"),  # A bound on the error of a converted debt of a continuous job.
         ("missed_count", "<i8"),  # The steps that it has missed.
         ("missed_rate", "<f8"),  # The sum of their rates, and of extensions before it was expected.
         ("initial_share", "<f8"),  # `ModelProgress.share` before it was expected.

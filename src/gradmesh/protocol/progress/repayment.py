@@ -29,6 +29,8 @@ _MAX_SURPLUS = 1.0
 _SURPLUS_UNIT = 0.25
 # This part of a share is not repaid. In a long job, every entry would list hundreds of factors.
 _NEGLIGIBLE_DEBT = 5e-4
+# A continuous job may leave this deviation unpaid. journal/continuous-surplus.md
+_MAX_UNPAID_DEVIATION = 0.015
 # A forecast compares repayments of these parts of a debt.
 _REPAID_FRACTIONS = np.array([[32], [31], [30], [28], [24], [20], [16], [8], [0]]) / 32
 
@@ -76,6 +78,10 @@ class RepaymentPlanner:
             return {}
         debts = self._compute_due_debts()
         indexes = np.flatnonzero(debts >= _SURPLUS_UNIT * step_share)
+        if settings.is_continuous:
+            # The rest of a debt would only lengthen the time for which its surplus names a worker.
+            lack_counts = self._count_settling_steps(indexes, _MAX_UNPAID_DEVIATION)
+            indexes = indexes[lack_counts > self._count_settling_steps(indexes, -WEIGHT_TOLERANCE)]
         if not len(indexes):
             return {}
         surpluses = _SURPLUS_UNIT * (debts[indexes] // (_SURPLUS_UNIT * step_share))
@@ -114,6 +120,18 @@ class RepaymentPlanner:
                 break
             indexes, options, speeds = indexes[is_open], options[:, is_open], speeds[is_open]
         return repaid_shares, deviations
+
+    def _count_settling_steps(self, indexes: NDArray[np.intp], limit: float) -> NDArray[np.float64]:
+        """Return the complete steps until no relative deviation is beyond `limit`, from 0."""
+        deviations, shares = self._model.get_deviations()
+        speeds = self._model.compute_memory_speeds()
+        excesses = (deviations[indexes] / limit - shares).clip(0)
+        roots = 1 + excesses * speeds / self.unit_share
+        # This gives a logarithm with portable bits.
+        for _ in range(10):
+            roots = np.sqrt(roots)
+        step_counts: NDArray[np.float64] = (1024 * (roots - 1) / speeds).max(axis=1)
+        return step_counts
 
     def _compute_step_share(self) -> float:
         """Return that of the next step, or 0 if it is too late for a repayment."""

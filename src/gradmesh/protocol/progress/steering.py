@@ -82,13 +82,14 @@ def record_continuous_step(
     accounts = model.copy_accounts()
     accounts["present_seconds"] += round_sum.delay_seconds + round_sum.compute_seconds
     accounts["present_seconds"] *= ~parts.is_absent
-    accounts["deviations"][accounts["present_seconds"] >= settings.window_seconds] = 0
+    is_expired = accounts["present_seconds"] >= settings.window_seconds
+    accounts["deviations"][is_expired] = accounts["debt_error"][is_expired] = 0
     accounts["debt"] = accounts["deviations"][:, -1]
     accounts["missed_rate"] = accounts["initial_share"] = 0
-    # Long memories count too. One worker's surplus takes only a part as much from each other one.
+    # Long memories count too, with a surplus as with a lack.
     deviations = replace(model, account_bytes=accounts.tobytes()).compute_relative_deviations()
     deviations = deviations[:, model.compute_memory_weights() < 1]
-    shortfalls = np.maximum(deviations, -LOSS_DEVIATION_FACTOR * deviations).max(axis=1)
+    shortfalls = np.abs(deviations).max(axis=1) + accounts["debt_error"] / (model.share or 1.0)
     accounts["deficit"] = np.maximum(accounts["deficit"], shortfalls)
     discount = 1 / compute_average_span(settings.decay_rounds, model.step_count)
     discount_values(accounts["average_deficit"], discount)

@@ -16,7 +16,7 @@ from gradmesh.protocol.progress.repayment import RepaymentPlanner
 from gradmesh.protocol.progress.retention import Snapshot
 from gradmesh.protocol.progress.schedule import compute_factor, is_last_part
 from gradmesh.protocol.progress.tables import Flags, copy_table
-from gradmesh.protocol.progress.version4.conversion import (
+from gradmesh.protocol.progress.version4.continuous_debts import (
     convert_continuous_debts,
     has_inexact_debts,
 )
@@ -447,8 +447,9 @@ class _TransitionBuilder:
         ledger.round += 1
         ledger.model_number += 1
         if settings.is_continuous and not ledger.model.memory_shares:
-            ledger.has_unverified_weights |= has_inexact_debts(ledger)
-            ledger.model = convert_continuous_debts(ledger.model, workers)
+            initial, membership = self._initial_settings, self._membership
+            ledger.model = convert_continuous_debts(ledger, workers, initial, membership)
+            ledger.has_unverified_weights |= has_inexact_debts(ledger.model)
         model = record_step(
             ledger.model, workers, parts, round_sum, ledger.round, settings, ledger.weight_factors
         )

@@ -1,13 +1,12 @@
 """Converts a ledger of version 4. A field or a column that it lacks gets its default value."""
 
-import math
 from typing import Any, TypeVar
 
 import numpy as np
 from msgspec import Struct
 from msgspec.structs import replace
 
-from gradmesh.protocol.progress.accounts import ACCOUNT_TYPE, ModelProgress, sum_weights
+from gradmesh.protocol.progress.accounts import ACCOUNT_TYPE, ModelProgress
 from gradmesh.protocol.progress.ledger import Ledger
 from gradmesh.protocol.progress.participation import WORKER_TYPE, is_small_job
 from gradmesh.protocol.progress.retention import Snapshot
@@ -39,36 +38,6 @@ def convert_ledger(ledger: Version4Ledger) -> Ledger:
         min_restore_index=ledger.snapshots[-1].index + 1,
         complete_round=ledger.round * (not ledger.has_steady_churn),
     )
-
-
-def convert_continuous_debts(model: ModelProgress, workers: Table) -> ModelProgress:
-    """Version 4 counted a continuous job's debts in steps, and forgave one in each later step.
-
-    A worker that still has one owes all its missed steps. That is exact for a constant rate and
-    absences that do not overlap.
-    """
-    if not model.scheduled_rate:
-        return model
-    table, weights = model.copy_accounts(), workers["objective_weight"]
-    weight = sum_weights(workers, workers["is_member"] & workers["is_expected"]) or 1.0
-    missed_rates = table["missed_count"] * (table["debt"] > 0) * model.scheduled_rate
-    missed_rates /= model.step_count
-    table["debt"] = missed_rates / np.where(weights < weight, weight - weights, weight)
-    share = (model.scheduled_rate + math.fsum((table["debt"] * weights).tolist())) / weight
-    mean_share = share / model.scheduled_rate
-    model = replace(model, account_bytes=table.tobytes(), share=share, mean_share=mean_share)
-    table["deviations"], shares = model.get_deviations()
-    return replace(model, account_bytes=table.tobytes(), memory_shares=tuple(shares.tolist()))
-
-
-def has_inexact_debts(ledger: Ledger) -> bool:
-    """Return whether `convert_continuous_debts` must guess the share of a missed step.
-
-    An amendment may have changed the rate or the members, and two absences may have overlapped.
-    """
-    debts = ledger.model.accounts["debt"][ledger.model.accounts["missed_count"] > 0]
-    is_exact = len(debts) == 1 and debts[0] > 0 and not ledger.membership_version
-    return len(debts) > 0 and not is_exact
 
 
 def _convert_model(model: accounts.ModelProgress) -> ModelProgress:
