@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+from gradmesh.audit.changes import find_logged_failures
 from gradmesh.protocol.wire.masks import unpack_mask
 from tests.progress.logs import JobLog
 from tests.progress.test_ledger import count_restores
@@ -75,8 +76,47 @@ def test_a_rate_that_is_set_during_a_repetition_applies_after_it():
     log.append_rounds(100, [1])
     log.append_rounds(10)
     log.append_amendment("set", overrides={RATE: 0.01})
+    assert (log.ledger.rate_position, log.ledger.has_unused_rate) == (120, False)
     log.finish_job()
     assert [step.rate > 0.01 for step in log.list_steps()] == [True] * 120 + [False] * 80
+
+
+def list_failed_versions(log):
+    return [change.version for change in find_logged_failures(log.ledger, log.membership)]
+
+
+@pytest.mark.parametrize(
+    ("action", "fields", "is_used"),
+    [
+        ("allow", {}, False),
+        ("finish", {}, False),
+        ("set", {"overrides": {"training.rounds": 260}}, True),
+        ("restore", {"checkpoint_index": 150}, True),
+    ],
+)
+def test_a_rate_that_no_step_uses_is_a_failed_change(action, fields, is_used):
+    log = JobLog(4, 200)
+    log.append_rounds(150)
+    log.append_rounds(50, [1])
+    log.append_rounds(10)
+    assert log.plan.position < log.ledger.reached_position == 200
+    log.append_amendment("set", overrides={RATE: 0.01})
+    assert list_failed_versions(log) == [1]
+    log.append_amendment(action, **fields)
+    log.finish_job()
+    assert any(item and getattr(item, "overrides", {}).get(RATE) for item in log.updates) == is_used
+    assert list_failed_versions(log) == [1] * (not is_used)
+
+
+def test_a_rate_that_follows_the_last_step_is_a_failed_change():
+    log = JobLog(4, 20)
+    log.append_rounds(19)
+    log.append_amendment("set", overrides={RATE: 0.5})
+    log.append_round()
+    assert not list_failed_versions(log)
+    log.append_amendment("set", overrides={RATE: 0.1})
+    log.finish_job()
+    assert list_failed_versions(log) == [2]
 
 
 @pytest.mark.parametrize(

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 import gradmesh
 from gradmesh.client import export, members, steering
 from gradmesh.client.authority import open_authority, sign_amendment, store_amendments
+from gradmesh.client.cluster import open_cluster
 from gradmesh.provisioning.kit import read_amendments
 from tests.client.test_checkpoints import stop_run_at
 from tests.launcher.test_changed_runs import edit_job, list_shards
@@ -176,3 +177,27 @@ def test_an_interrupted_addition_leaves_no_conflicting_kit(workspace, monkeypatc
     monkeypatch.setattr(members, "store_amendments", lambda *_: None)
     members.add_member(Path("kits"))
     assert read_amendments(Path("kits/worker-2")) == read_amendments(Path("kits")) == ()
+
+
+def test_set_fails_while_a_repair_repeats_the_last_steps_of_the_job(workspace):
+    provision_weight_job(workspace, 3, 200)
+    workers = {index: start_worker(workspace, index) for index in range(3)}
+    wait_for_members(workspace, [0, 1, 2])
+    workspace.set_step_seconds(HOLD_SECONDS)
+    workers[2].send_signal(signal.SIGSTOP)
+    wait_until(lambda: get_position() == 200, "the last step")
+    workspace.set_step_seconds(10 * HOLD_SECONDS)
+    workers[2].send_signal(signal.SIGCONT)
+    wait_until(lambda: get_position() < 200, "the restore")
+
+    output = workspace.run("set", "kits", "learning_rate=0.001", exit_code=1)
+
+    assert "no step uses training.learning_rate = 0.001" in output
+    assert "(set) has failed" in workspace.run("status", "kits")
+    read_final_weights(workspace, workers)
+    changes = json.loads(workspace.read_metadata("state/0/model.safetensors")["failed_changes"])
+    assert [change["version"] for change in changes] == [1]
+
+
+def get_position():
+    return max(status.clock for status in open_cluster(Path("kits")).query_members().statuses)

@@ -4,7 +4,15 @@ from typing import Protocol
 
 from msgspec import Struct
 
-from gradmesh.protocol import ROUNDS_KEY, Amendment, Ledger, Membership, Overrides, is_job_over
+from gradmesh.protocol import (
+    RATE_KEY,
+    ROUNDS_KEY,
+    Amendment,
+    Ledger,
+    Membership,
+    Overrides,
+    is_job_over,
+)
 
 _EXTENSION_REMEDY = "extend it with `gradmesh set KITS training.rounds=ROUNDS`"
 
@@ -24,13 +32,16 @@ class LoggedOutcome(Protocol):
     def failed_restore_version(self) -> int: ...
 
     @property
+    def has_unused_rate(self) -> bool: ...
+
+    @property
     def overrides(self) -> Overrides: ...
 
 
 def list_failed_changes(
     membership: Membership, logged_version: int, outcome: LoggedOutcome, *, is_over: bool
 ) -> tuple[FailedChange, ...]:
-    """A later restore, or a later change of the rounds, supersedes a failed one.
+    """A later restore, or a later change of the rounds or the rate, supersedes a failed one.
 
     Args:
         logged_version: The number of amendments that the log with `outcome` has.
@@ -51,6 +62,13 @@ def list_failed_changes(
                 f"the job had passed {ROUNDS_KEY} = {rounds} when it logged that change, so its "
                 f"schedule ends at {actual} instead"
             )
+    rate_changes = [item for item in logged if RATE_KEY in item.overrides]
+    if outcome.has_unused_rate and rate_changes and not _may_add_steps(membership, logged_version):
+        messages[rate_changes[-1].version] = (
+            f"no step uses {RATE_KEY} = {outcome.overrides.get(RATE_KEY)}, because the job had "
+            "reached the end of its schedule, and a repair repeats steps at their former rate; to "
+            f"train on with it, {_EXTENSION_REMEDY}"
+        )
     for item in membership.amendments[logged_version:] if is_over else ():
         if message := _describe_late_change(item):
             messages[item.version] = f"the job finished before {message}"
@@ -63,6 +81,12 @@ def list_failed_changes(
 def find_logged_failures(ledger: Ledger, membership: Membership) -> tuple[FailedChange, ...]:
     is_over = is_job_over(ledger, membership)
     return list_failed_changes(membership, ledger.membership_version, ledger, is_over=is_over)
+
+
+def _may_add_steps(membership: Membership, logged_version: int) -> bool:
+    """Return whether an amendment that the log lacks restores a checkpoint or sets the rounds."""
+    pending = membership.amendments[logged_version:]
+    return any(item.action == "restore" or ROUNDS_KEY in item.overrides for item in pending)
 
 
 def _describe_late_change(amendment: Amendment) -> str | None:

@@ -10,7 +10,7 @@ from gradmesh.client.amendments import list_outdated_workers
 from gradmesh.client.cluster import Cluster, create_unreachable_error
 from gradmesh.client.views import find_failed_changes, read_stored_view, select_corroborated
 from gradmesh.errors import GradmeshError
-from gradmesh.protocol import WorkerStatus
+from gradmesh.protocol import RATE_KEY, WorkerStatus
 from gradmesh.provisioning.kit import AMENDMENTS_FILE_NAME
 from gradmesh.worker.query_handler import Answer, Query
 
@@ -107,5 +107,11 @@ def _report_failures(cluster: Cluster, view: WorkerStatus | None, *, is_retry: b
     for failure in failures:
         if not is_error(failure):
             _logger.warning("change %d: %s", failure.version, failure.message)
+    if view and view.rate_position and not view.has_unused_rate:
+        _logger.warning(
+            "a repair repeats steps at their former rate, so %s applies from position %d on",
+            RATE_KEY,
+            view.rate_position,
+        )
     if messages := [failure.message for failure in failures if is_error(failure)]:
         raise GradmeshError("\n".join(messages))

@@ -60,6 +60,8 @@ def read_stored_view(cluster: Cluster) -> WorkerStatus | None:
         clock=ledger.model.position,
         max_position=ledger.reached_position,
         failed_restore_version=ledger.failed_restore_version,
+        rate_position=ledger.rate_position,
+        has_unused_rate=ledger.has_unused_rate,
         first_rounds=list_first_rounds(ledger),
         final_digest=checkpoints[-1].digest if is_over else b"",
     )

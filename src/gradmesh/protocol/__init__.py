@@ -25,7 +25,7 @@ from gradmesh.protocol.progress.job_state import (
     decode_job_state,
     encode_job_state,
 )
-from gradmesh.protocol.progress.ledger import Ledger
+from gradmesh.protocol.progress.ledger import RATE_KEY, Ledger
 from gradmesh.protocol.progress.replica import replay_log
 from gradmesh.protocol.progress.schedule import sum_remaining_factors
 from gradmesh.protocol.progress.steering import ROUNDS_KEY, compute_average_span, is_job_over
@@ -158,6 +158,7 @@ __all__ = [
     "MAX_WORKER_COUNT",
     "MEMBERS_PER_ATTACKER",
     "MIN_LARGE_SIZE",
+    "RATE_KEY",
     "ROUNDS_KEY",
     "SIGNATURE_SIZE",
     "STRIPE_BYTES",

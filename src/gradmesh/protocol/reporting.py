@@ -61,6 +61,8 @@ def create_status(node: Node) -> WorkerStatus:
         max_position=state.ledger.reached_position,
         first_rounds=list_first_rounds(committed.ledger),
         failed_restore_version=committed.ledger.failed_restore_version,
+        rate_position=committed.ledger.rate_position,
+        has_unused_rate=committed.ledger.has_unused_rate,
     )
 
 

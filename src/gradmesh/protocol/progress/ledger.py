@@ -70,6 +70,8 @@ class Ledger(Struct, kw_only=True, dict=True):
         overrides: Those of the amendments, and the rounds after a "finish". No restore undoes them.
         earlier_rates: One for each repair's restore, and each `set` of the learning rate that one
             may cross. A new rate applies only after the steps that a repair has discarded.
+        rate_position: The position from which the latest `set` rate applies, or 0 if it does now.
+        has_unused_rate: Whether no step follows that position, or has followed that `set`.
     """
 
     model: ModelProgress
@@ -109,6 +111,8 @@ class Ledger(Struct, kw_only=True, dict=True):
     has_unverified_weights: bool = False
     overrides: Overrides = {}
     earlier_rates: tuple[EarlierRate, ...] = ()
+    rate_position: int = 0
+    has_unused_rate: bool = False
 
     @property
     def workers(self) -> Table:

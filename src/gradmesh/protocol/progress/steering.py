@@ -46,6 +46,16 @@ def record_earlier_rate(ledger: Ledger) -> tuple[EarlierRate, ...]:
     return *ledger.earlier_rates, EarlierRate(overrides, model.step_count, model.max_position)
 
 
+def find_rate_position(ledger: Ledger, initial_rate: float) -> int:
+    """Return the end of the last steps that a repair repeats at another rate than the latest."""
+    rate, position, end = ledger.overrides.get(RATE_KEY, initial_rate), 0, ledger.model.position
+    for item in ledger.earlier_rates:
+        if item.applies_to(ledger.model) and item.max_position > end:
+            end = item.max_position
+            position = position if item.overrides.get(RATE_KEY, initial_rate) == rate else end
+    return position
+
+
 def is_job_over(ledger: Ledger, membership: Membership) -> bool:
     """Return whether the result is certified, and no amendment after `ledger` adds rounds."""
     return ledger.plan.is_final and not any(

@@ -125,6 +125,7 @@ class _TransitionBuilder:
         ledger, previous, overrides = self._ledger, self._settings, self._ledger.overrides
         if RATE_KEY in amendment.overrides:
             ledger.earlier_rates = steering.record_earlier_rate(ledger)
+            ledger.has_unused_rate = True
         self._set_overrides(steering.resolve_overrides(ledger, amendment, self._initial_settings))
         self._update_rate()
         is_repairable = ledger.is_strict and not (previous.is_continuous or ledger.has_result)
@@ -203,6 +204,10 @@ class _TransitionBuilder:
         self._update_rate()
         ledger, settings, workers = self._ledger, self._settings, self._workers
         position, is_running = ledger.model.position, not ledger.has_result
+        initial_rate = self._initial_settings.learning_rate
+        ledger.rate_position = steering.find_rate_position(ledger, initial_rate)
+        if position < settings.rounds:
+            ledger.has_unused_rate = ledger.rate_position >= settings.rounds
         ledger.expected_repair_rounds *= is_running
         ledger.remaining_rounds = settings.rounds - position + ledger.expected_repair_rounds
         ledger.needs_validation = is_running and stopping.is_validation_due(settings, position)

@@ -133,7 +133,7 @@ class WorkerStatus(Struct, frozen=True, kw_only=True):
         failed_restore_version: As in `Ledger`, like `has_unverified_weights`.
         rejected_file_count: The files of its shard that it does not train on. The driver sets it.
         rejected_files: The path and the cause for the first few of them.
-        overrides: As in `Ledger`.
+        overrides: As in `Ledger`, like `rate_position` and `has_unused_rate`.
         max_position: As `Ledger.reached_position`.
         first_rounds: That of each former member whose training is in the model.
     """
@@ -166,3 +166,5 @@ class WorkerStatus(Struct, frozen=True, kw_only=True):
     overrides: Overrides = {}
     max_position: int = 0
     first_rounds: dict[int, int] = {}
+    rate_position: int = 0
+    has_unused_rate: bool = False

@@ -4,7 +4,6 @@ from typing import Any, TypeVar
 
 import numpy as np
 from msgspec import Struct
-from msgspec.structs import replace
 
 from gradmesh.protocol.progress.accounts import ACCOUNT_TYPE, ModelProgress
 from gradmesh.protocol.progress.ledger import Ledger
