@@ -74,3 +74,38 @@ This covers the commits up to 03964604. Their other changed tests were as strict
 | d39c3ba2 | The fuzzer does not replay a worker that was removed during an extension | Accepted: its first result was checked before the extension. That `finish` abandons a repair's discarded steps contradicts promise 4, and is **open** |
 | 4685cfda | `false_report_from_the_future_is_replaced_by_the_next_true_one` is gone | Replaced by `a_relay_cannot_forge_another_workers_report` |
 | 766b870a, 51b2cd7d, 2a12f1f5 | The fuzzer's checks | The first is stricter. The others make its replay follow the new rule for repeated rates |
+
+## The last changes of 0.7.0
+
+A further review covered five changes that only their authors had seen. It ran each former check, and changed the product in a copy to see what each new one detects.
+
+| Commit | Was the old check wrong? | Is the new one as strict? | Remedy |
+|---|---|---|---|
+| 4d0281e1: a network's shifted hotspot gets 0.85 of its deviation, instead of half | Yes: it fixed a rule that clipped an honest hotspot to 0.58 | **No.** No case reached the ceiling of 0.15 any more, so both files of tests passed with a ceiling of 0 or 0.165 | Two more cases, which fail with either value |
+| 40c81c31: the fuzzer's replay counts a `finish` from the steps that a repair still repeats | Yes: it modelled the bug | Yes. It compares bits, and computes that position by itself | `test_finish_that_drops_the_steps_which_a_repair_repeats` plants the former rule, and the replay finds it |
+| 17db0af9: `unseeded_hook` has a seed | No: its rare failure was a bug of the product | Together with the expected failure, which fails for that cause. The seed is no lucky one: 100 of 100 others are refused too | None |
+| 4685cfda: signed reports replace the test of a report from the future | No | **No.** Nothing tested that a worker replaces its own false report, or that a report of a non-member is ignored | The test is back, on the gossip. With the highest round that decodes, the false report stays for ever: **open**, and a regression against 0.6.0 |
+| 5321b959: a worker is named until 6 absences after it left, instead of 5 | No. Three workers now need 5.2 and 5.4, but 40 need 3.8 | **No** | 40 workers have the old bound, and three the manual's. Two workers exceed that with 7, and three in a longer absence: **open** |
+| 5321b959: 200 more rounds after the data window | Yes: the moving average has the repayment for 194 rounds, and the weight is 0.31 at the window's end | Yes. It also requires the repayment to end in that very round | None |
+| 5321b959: an absence of 20 rounds instead of 40, and a `finish` | In part. After 40, the name is true: the result has up to 8% too much of the worker, and 26% after the former `set` | **No.** That job used to end with nobody named | The absence of 40 is an expected failure: **open** |
+
+5321b959 also dropped a check that the weight exceeds 0.5 once a worker has been back for as long as it was away. It is 0.20 and 0.32 there, because the repayment has just ended. That is the same cost.
+
+The wider allowance of 4d0281e1 had been attacked only by its author. On six new seeds of `shifted` (93 to 98, in the simulator), Newton's direction with the holdout cost the MLP's honest workers up to 0.167 `C`, and the worst one 0.185 `C`.
+That is within the bound, but above the 0.12 that the manual had. Nobody was named, the predicted rate fell by up to 30%, and the loss on all rows rose by up to 170%.
+
+### Tests that nobody had seen to fail
+
+| Removed from a copy of the product | Test that then fails |
+|---|---|
+| The refusal of an export (0efcc6d5) | `test_a_revocation_survives_the_loss_of_all_logs_or_else_commands_fail`: the model is written |
+| Its exception for a cut-off worker (a535c194) | It had no test. The new `test_a_cut_off_worker_that_lacks_a_change_blocks_no_export` fails |
+| The comparison of manifests (a535c194) | `test_the_log_of_another_job_is_no_progress_of_a_run` |
+| The verification of reports (4685cfda) | `test_a_relay_cannot_forge_another_workers_report` and `test_a_command_takes_a_row_count_only_with_the_signature_of_its_worker` |
+| The comparison of a report's index with its signer's | The first of those |
+
+### Open bugs that only the limits had
+
+The review also compared every bug of 0.6.0 with the known issues. Fourteen that the manual had described as limits, or not at all, now have a line there and an expected failure.
+Two were worse than their description. After a non-finite step, `set` and `restore` both succeed in a run, but `train` replays that step and ends again (real processes).
+And if a site's only route drops its workers' vectors, their applied weights stay 1.0, although the audit lists that aggregator.

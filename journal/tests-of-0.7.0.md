@@ -79,7 +79,18 @@ Leads that nobody has followed:
 - A loop with a fixed number of iterations spends about eight more at each checkpoint than in 0.6.0, probably on probes of its writes.
 - When a firewall forgets its connections, a site is absent for about 10 s.
 - `outbound-rounds.json` and the table of processes have no checksum.
-- The alerts `GradmeshAuditAlarm`, `GradmeshWorkerLimited` and `GradmeshLossRising` have not fired in a real Prometheus. The other eight have.
+
+## The last three alerts
+
+Prometheus 2.34 scraped 26 real workers of three continuous jobs on loopback, once. The other eight alerts had fired in an earlier test.
+
+| Alert | Cause | Result |
+|---|---|---|
+| `GradmeshAuditAlarm` | One of three workers ran changed code, which doubled a vector in its sums | It fired within 30 s of the start, for that job alone |
+| `GradmeshWorkerLimited` | One of 20 shards had ten times the others' values | It fired after its 10 minutes, for that site alone, and so did `GradmeshWorkerUnderweighted` |
+| `GradmeshLossRising` | One site got a file with inverted labels | It was pending after 30 s, and fired 10 minutes later. The other site's became pending too, as the shared model got worse |
+
+The last rule ran with a baseline from 12 minutes earlier, instead of an hour. The unchanged rule loaded, but the run was shorter than its offset.
 
 ## Not run
 
