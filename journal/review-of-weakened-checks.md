@@ -108,4 +108,6 @@ That is within the bound, but above the 0.12 that the manual had. Nobody was nam
 
 The review also compared every bug of 0.6.0 with the known issues. Fourteen that the manual had described as limits, or not at all, now have a line there and an expected failure.
 Two were worse than their description. After a non-finite step, `set` and `restore` both succeed in a run, but `train` replays that step and ends again (real processes).
-And if a site's only route drops its workers' vectors, their applied weights stay 1.0, although the audit lists that aggregator.
+If a site's only route drops its workers' vectors, their applied weights stay 1.0, although the audit lists that aggregator.
+
+Of three fuzzer seeds that had stayed open, 9100366 and 8200085 now pass, and 8300035 still reaches the limit of events. Its expected failure takes 12 minutes, so only `--runxfail` runs it.

@@ -9,6 +9,7 @@ import typer
 from gradmesh.verification.fuzz.__main__ import check_seeds
 from gradmesh.verification.fuzz.cases import create_case, create_control_case
 from gradmesh.verification.fuzz.checks import check_seed, check_trial
+from gradmesh.verification.fuzz.recovery_cases import create_recovery_case
 from gradmesh.verification.fuzz.steering_cases import create_steering_case
 from gradmesh.verification.fuzz.trial import Trial
 from gradmesh.verification.fuzz.weights import find_result
@@ -38,6 +39,12 @@ def test_stored_case_passes(name, request):
     if reason := OPEN_CASES.get(name):
         request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
     report = check_stored_case(name)
+    assert report.passed, str(report)
+
+
+@pytest.mark.xfail(strict=True, run=False, reason="the event limit; --runxfail takes 12 minutes")
+def test_a_recovery_of_29_workers_ends_within_the_event_limit():
+    report = check_seed(8_300_035, create_recovery_case)
     assert report.passed, str(report)
 
 
