@@ -91,6 +91,9 @@ A further review covered five changes that only their authors had seen. It ran e
 
 5321b959 also dropped a check that the weight exceeds 0.5 once a worker has been back for as long as it was away. It is 0.20 and 0.32 there, because the repayment has just ended. That is the same cost.
 
+fcd67dfb then [traded](continuous-surplus.md) an unnamed surplus of 9% for longer names and a partial repayment. Its bound on the surplus is stricter, at 2.5%. The share (0.984 instead of 0.999) and the time of a name (5.7 and 8.5 absences) are **weaker** again.
+Both former values are **open**, each with an expected failure.
+
 The wider allowance of 4d0281e1 had been attacked only by its author. On six new seeds of `shifted` (93 to 98, in the simulator), Newton's direction with the holdout cost the MLP's honest workers up to 0.167 `C`, and the worst one 0.185 `C`.
 That is within the bound, but above the 0.12 that the manual had. Nobody was named, the predicted rate fell by up to 30%, and the loss on all rows rose by up to 170%.
 

@@ -154,6 +154,15 @@ def test_a_continuous_worker_is_named_for_at_most_four_times_its_absence():
     assert not log.summarize_weights().missing_workers
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a repayment leaves up to 1.5%")
+def test_a_continuous_worker_repays_its_whole_debt():
+    log = create_continuous_log()
+    log.append_rounds(200)
+    log.append_rounds(100, absent=[1])
+    log.append_rounds(800)
+    assert log.compute_shares()[1] > 0.999
+
+
 def test_a_continuous_worker_has_its_weight_once_it_has_been_back_for_the_window():
     log, times = create_continuous_log(), {"compute_seconds": 1.5, "delay_seconds": 0.5}
     log.append_amendment("set", overrides={"data.window": "5m"})
