@@ -147,3 +147,17 @@ def test_a_run_refuses_a_restore_only_without_an_intact_copy(workspace):
         gradmesh.restore_checkpoint("run", 0)
     with pytest.raises(gradmesh.GradmeshError, match="no member has an intact copy"):
         gradmesh.restore_checkpoint("run", index=checkpoint.index)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="its copy may be intact")
+def test_a_restore_without_an_intact_copy_is_refused_while_a_member_is_down(workspace):
+    workers = start_job(workspace, 3)
+    checkpoint = wait_until(lambda: gradmesh.list_checkpoints("operator"))[0]
+    stop_workers(workspace, [workers.pop()])
+    try:
+        for index in range(3):
+            damage_copy(f"state/{index}", checkpoint)
+        with pytest.raises(gradmesh.GradmeshError, match="intact copy"):
+            find_checkpoint_index(Path("operator"), 0)
+    finally:
+        stop_workers(workspace, workers)

@@ -3,8 +3,13 @@
 import errno
 from pathlib import Path
 
+import pytest
+
+import gradmesh
 from gradmesh.client import reported_rounds
+from gradmesh.client.process_table import ProcessTable
 from gradmesh.client.reported_rounds import merge_reported_rounds
+from tests.client.test_checkpoints import stop_run_at
 from tests.provisioning.test_deployment import start_worker
 from tests.worker.jobs import wait_for_status
 from tests.worker.test_restored_amendments import start_job, stop_workers
@@ -40,3 +45,11 @@ def test_a_round_that_cannot_be_recorded_is_not_reported(tmp_path, monkeypatch):
 
     monkeypatch.setattr(reported_rounds, "write_atomically", refuse_write)
     assert merge_reported_rounds(tmp_path, {4: 58}) == {}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the process table has no checksum")
+def test_a_flipped_bit_in_the_process_table_changes_no_round(workspace):
+    stop_run_at(workspace, 3)
+    rounds = [worker.round for worker in gradmesh.get_job_status("run").workers]
+    ProcessTable(Path("run")).rows["round"][0] ^= 2**24
+    assert [worker.round for worker in gradmesh.get_job_status("run").workers] == rounds

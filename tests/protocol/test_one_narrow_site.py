@@ -132,3 +132,10 @@ def test_a_site_gains_on_the_job_although_an_entry_takes_half_of_a_start_timeout
         simulator.queue.run_for(seconds)
         backlogs.append(logs[0].head.index - logs[1].head.index)
     assert backlogs[1] < backlogs[0]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each round waits for the site")
+def test_the_others_keep_half_of_their_pace_while_a_narrow_site_catches_up(monkeypatch):
+    simulator = end_outage(monkeypatch, NARROW_INDEXES, vector_seconds=2)
+    simulator.queue.run_for(15)
+    assert count_rounds(simulator, 5) >= 5
