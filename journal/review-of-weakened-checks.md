@@ -102,7 +102,7 @@ That is within the bound, but above the 0.12 that the manual had. Nobody was nam
 | Removed from a copy of the product | Test that then fails |
 |---|---|
 | The refusal of an export (0efcc6d5) | `test_a_revocation_survives_the_loss_of_all_logs_or_else_commands_fail`: the model is written |
-| Its exception for a cut-off worker (a535c194) | It had no test. The new `test_a_cut_off_worker_that_lacks_a_change_blocks_no_export` fails |
+| Its exception for a cut-off worker (a535c194) | It had no test. The new one in `tests/client/test_cut_off_exports.py` fails. My first version had no quorum at all, and so required an export that an independent test showed to be wrong |
 | The comparison of manifests (a535c194) | `test_the_log_of_another_job_is_no_progress_of_a_run` |
 | The verification of reports (4685cfda) | `test_a_relay_cannot_forge_another_workers_report` and `test_a_command_takes_a_row_count_only_with_the_signature_of_its_worker` |
 | The comparison of a report's index with its signer's | The first of those |
