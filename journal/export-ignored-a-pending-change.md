@@ -8,3 +8,13 @@ Letting the audit pass beside a pending `set` would also have given one verdict,
 **Cost.** An export that runs in the moment between the signing of a change and its delivery exits with 1.
 
 **Test:** the end of the test of restored kits in `tests/worker/test_restored_amendments.py`.
+
+## Two faults of that fix
+
+A later independent test of the operator's tools found both.
+
+- **A minority passed.** Without a quorum every answer was left out, although the checkpoint then comes from exactly those workers. They are now left out only if another has a quorum.
+  Test: `test_an_export_from_a_minority_is_refused_only_if_that_lacks_a_change`.
+- **A finished deployment of 0.3.0 was refused.** Each of its workers converts its own model into a start checkpoint, and the online audit took their digests for different final models. 0.6.0 had that false audit too, but exported.
+  The audit of the disks already skipped start checkpoints. A status now marks them, and the online audit skips them too.
+  Test: `test_a_finished_deployment_of_gossip_workers_is_audited_and_exported`. One such worker can still log a needless `outdated_version`.

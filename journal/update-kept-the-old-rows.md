@@ -20,3 +20,9 @@ An update to a path outside `data.shards` also made the next `train` fail. Such 
 The tests are in `tests/client/test_present_shards.py`.
 
 **Cost.** The worker is absent while it loads the shard.
+
+## An appended file was refused
+
+That comparison refused a file that had grown since the update, if its worker had been stopped or restored meanwhile. An independent test of the operator's tools found it.
+Accepting every file whose sampled bytes match would again accept one whose labels were corrected in the middle. So the worker compares the rows of a temporary copy that is cut to the signed size.
+That needs the file's size on the state directory's disk, once. The test is `test_an_appended_file_is_accepted_after_an_update_if_it_begins_with_the_signed_rows`.

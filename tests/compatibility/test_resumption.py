@@ -181,7 +181,7 @@ def test_a_finished_run_whose_workers_have_different_cursors_is_extended(workspa
     assert gradmesh.export_model("finished", "extended.safetensors").position == rounds
 
 
-def test_finished_workers_with_different_cursors_get_an_extension_after_their_starts(workspace):
+def start_finished_deployment(workspace):
     def start_worker(index):
         state, shard = Path(f"finished/workers/{index}"), sorted(Path("shards").iterdir())[index]
         start_count = len(list(read_event_messages(state, "start")))
@@ -190,12 +190,31 @@ def test_finished_workers_with_different_cursors_get_an_extension_after_their_st
         wait_until(lambda: len(list(read_event_messages(state, "start"))) > start_count)
         return process
 
-    rounds = extract_job_with_different_cursors()
     kits_directory = shutil.copytree("finished/kits", Path("kits"))
     # A finished worker stays for 1.5 of these timeouts.
     replace_addresses(kits_directory, workspace.reserve_addresses(3), liveness_timeout_seconds=8)
     with ThreadPoolExecutor() as executor:
-        processes = list(executor.map(start_worker, range(3)))
+        return kits_directory, list(executor.map(start_worker, range(3)))
+
+
+def test_a_finished_deployment_of_gossip_workers_is_audited_and_exported(workspace):
+    extract_job_with_different_cursors()
+    expected = gradmesh.export_model("finished", "expected.safetensors").model
+    kits_directory, processes = start_finished_deployment(workspace)
+    wait_until(lambda: all(w.state == "finished" for w in workspace.get_workers("kits")))
+
+    assert gradmesh.audit_job(kits_directory, 0).violations == ()
+    actual = gradmesh.export_model(kits_directory, "actual.safetensors").model
+
+    np.testing.assert_allclose(actual, expected, atol=1e-3)
+    for process in processes:
+        process.terminate()
+        workspace.finish(process)
+
+
+def test_finished_workers_with_different_cursors_get_an_extension_after_their_starts(workspace):
+    rounds = extract_job_with_different_cursors()
+    kits_directory, processes = start_finished_deployment(workspace)
 
     gradmesh.change_settings(kits_directory, {"training.rounds": rounds})
 

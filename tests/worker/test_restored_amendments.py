@@ -85,6 +85,24 @@ def test_a_revocation_survives_the_loss_of_all_logs_or_else_commands_fail(worksp
     stop_workers(workspace, workers)
 
 
+def test_an_export_from_a_minority_is_refused_only_if_that_lacks_a_change(workspace):
+    workers = start_job(workspace, 3)
+    wait_for_status(workspace, lambda status: (status.workers[0].round or 0) > 70, "operator")
+    gradmesh.export_model("operator", "first.safetensors")
+    stop_workers(workspace, workers[1:])
+    wait_for_status(workspace, lambda status: status.term.wait_reason == "quorum", "operator")
+    gradmesh.export_model("operator", "second.safetensors")
+    stop_workers(workspace, workers[:1])
+    workspace.run("set", "operator", "training.learning_rate=0.01", exit_code=1)
+    worker = start_worker(workspace, 0)
+    wait_for_status(workspace, lambda status: status.term.wait_reason == "quorum", "operator")
+
+    with pytest.raises(gradmesh.GradmeshError, match="members deliver"):
+        gradmesh.export_model("operator", "third.safetensors")
+
+    stop_workers(workspace, [worker])
+
+
 def test_a_restored_kit_continues_the_logged_amendments_or_names_its_conflict(workspace):
     workers, path = start_job(workspace, 3), Path("operator/amendments.jsonl")
     for index in (0, 1):

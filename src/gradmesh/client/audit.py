@@ -136,7 +136,8 @@ def list_disagreements(cluster: Cluster, answers: Sequence[Answer]) -> tuple[str
         violations.append(describe_outdated_workers(outdated))
     holders: dict[bytes, list[int]] = {}
     for status in (answer.status for answer in answers if answer.status.final_digest):
-        holders.setdefault(status.final_digest, []).append(status.index)
+        if not any(item.is_start for item in status.checkpoints[-1:]):
+            holders.setdefault(status.final_digest, []).append(status.index)
     groups = sorted(
         format_indexes(group) for group in holders.values() if len(group) > attacker_count
     )

@@ -184,8 +184,9 @@ def _export_deployment(
     cluster, manifest = update_membership(cluster), cluster.kit.manifest
     allow_factory_import(manifest.job.model.factory, Path.cwd())
     # No checkpoint shows these violations. A worker that is cut off may lack any change.
-    answers = [a for a in cluster.query_members().answers if a.status.term.wait_reason != "quorum"]
-    if violations := list_disagreements(cluster, answers):
+    answers = cluster.query_members().answers
+    quorum_answers = [answer for answer in answers if answer.status.term.wait_reason != "quorum"]
+    if violations := list_disagreements(cluster, quorum_answers or answers):
         raise GradmeshError(f"{output_path} was not written: {'; '.join(violations)}")
     checkpoint, view = download_checkpoint(cluster)
     if view.round is None or view.term.wait_reason == "quorum":

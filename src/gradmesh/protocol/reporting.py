@@ -69,7 +69,13 @@ def create_status(node: Node) -> WorkerStatus:
 def list_checkpoint_statuses(ledger: Ledger) -> tuple[CheckpointStatus, ...]:
     return tuple(
         CheckpointStatus(
-            item.index, item.round, item.model.position, file.size, file.digest, item.is_discarded
+            item.index,
+            item.round,
+            item.model.position,
+            file.size,
+            file.digest,
+            item.is_discarded,
+            is_start=not file.entry.term,
         )
         for item in ledger.snapshots
         if (file := item.certified)

@@ -105,7 +105,8 @@ class TermStatus(Struct, frozen=True):
 class CheckpointStatus(Struct, frozen=True):
     """A certified checkpoint, from which the job can be restored. `index` is that of its entry.
 
-    Unless `is_discarded`, the present model descends from it.
+    Unless `is_discarded`, the present model descends from it. If `is_start`, the worker's log
+    starts with it, as after an upgrade, and honest workers can have different ones.
     """
 
     index: int
@@ -114,6 +115,7 @@ class CheckpointStatus(Struct, frozen=True):
     size: int
     digest: bytes
     is_discarded: bool = False
+    is_start: bool = False
 
 
 class WorkerStatus(Struct, frozen=True, kw_only=True):
