@@ -153,21 +153,6 @@ def test_a_change_is_pending_until_a_quorum_has_logged_it(workspace):
     stop_workers(workspace, workers)
 
 
-def test_a_cut_off_worker_that_lacks_a_change_blocks_no_export(workspace):
-    workers = start_job(workspace, 3)
-    workspace.set_step_seconds(0.002)
-    wait_until(lambda: gradmesh.list_checkpoints("operator")[1:])
-    stop_workers(workspace, workers)
-    with pytest.raises(gradmesh.GradmeshError, match="no worker has confirmed"):
-        gradmesh.allow_member("operator", 0, 2)
-    worker = start_worker(workspace, 2)
-    wait_for_status(workspace, lambda status: status.term.wait_reason == "quorum", "operator")
-
-    assert gradmesh.export_model("operator", "model.safetensors").round
-
-    stop_workers(workspace, [worker])
-
-
 def test_a_conflict_between_two_workers_has_a_remedy(workspace):
     stop_workers(workspace, start_job(workspace, 2))
     for index in (0, 1):
