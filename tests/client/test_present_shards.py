@@ -15,6 +15,7 @@ from gradmesh.client.cluster import Cluster, open_cluster
 from gradmesh.client.member_shards import UNKNOWN_SHARD, check_shard_is_unused, scale_row_count
 from gradmesh.client.members import add_member, remove_member, update_member
 from gradmesh.client.present_shards import PresentShard
+from gradmesh.client.steering import change_settings
 from gradmesh.client.worker_reports import collect_reports
 from gradmesh.data.shard_fingerprint import FileDigest, compute_shard_fingerprint
 from gradmesh.data.shard_id import ShardLocation
@@ -293,3 +294,32 @@ def test_reports_tell_shards_with_one_url_apart(workspace, monkeypatch):
     check_digest(digests[2])
     with pytest.raises(gradmesh.InputError, match="worker 1"):
         check_digest(digests[1])
+
+
+def test_row_weighting_compares_only_counts_of_the_present_window(workspace, monkeypatch):
+    """Each shard has 10 rows a day for 20 days. Worker 0 still reports the former window."""
+    times = [f"2026-01-{day:02} 00:00:00" for day in range(1, 21) for _ in range(10)]
+    for index in range(4):
+        rows = "".join(f"{time},{index + row / 1000},{row % 2}\n" for row, time in enumerate(times))
+        workspace.write_file(
+            f"{'shards' if index < 3 else 'new'}/{index}.csv", f"t,x,label\n{rows}"
+        )
+    job = '[data]\nshards = "shards/*"\nweighting = "rows"\ntime_column = "t"\nwindow = "30d"\n'
+    workspace.write_file("job.toml", job + create_site(workspace, 3))
+    gradmesh.provision_job("job.toml", "kits")
+    shutil.rmtree("shards")
+    gradmesh.write_statistics("job.toml", "new/3.csv", "former.json")
+    change_settings(KITS, {"data.window": "36h"})
+    workspace.write_file("job.toml", Path("job.toml").read_text().replace("30d", "36h"))
+    gradmesh.write_statistics("job.toml", "new/3.csv", "present.json")
+    reports = {0: WorkerReport(0, 1, row_count=200, window=(0.0, 30 * 86400.0))}
+    monkeypatch.setattr(present_shards, "_fetch_reports", lambda *_, **__: reports)
+
+    with pytest.raises(gradmesh.InputError, match="no member has reported its rows in the present"):
+        add_member(KITS, statistics_path=Path("present.json"))
+    reports |= {i: WorkerReport(i, 1, row_count=20, window=(0.0, 36 * 3600.0)) for i in (1, 2)}
+    with pytest.raises(gradmesh.InputError, match="not counted with the job's"):
+        add_member(KITS, statistics_path=Path("former.json"))
+    add_member(KITS, statistics_path=Path("present.json"))
+
+    assert get_share(KITS, 3) == pytest.approx(0.25)

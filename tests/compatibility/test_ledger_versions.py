@@ -3,6 +3,7 @@
 import json
 import subprocess
 import sys
+from contextlib import contextmanager
 from pathlib import Path
 
 import msgspec
@@ -124,19 +125,27 @@ def test_no_repair_after_the_upgrade_restores_across_an_earlier_set(workspace):
     assert upgrade_count > 10
 
 
+@contextmanager
+def use_earlier_rules(log, earlier=None):
+    """Advance `log` as release 0.6.0 does, from its start or from the ledger `earlier`."""
+    earlier = earlier or version4_ledger.create_ledger(log.settings, log.membership)
+
+    def advance_earlier_ledger(_, *arguments):
+        nonlocal earlier
+        earlier, update = transitions.advance_ledger(earlier, *arguments)
+        return Transition(convert_ledger(earlier), update, ())
+
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr("tests.progress.logs.advance_ledger", advance_earlier_ledger)
+        log.ledger = convert_ledger(earlier)
+        yield
+
+
 def create_upgraded_log(worker_count, periods, window=None):
     """Each period under release 0.6.0 has a step count, the absent workers, and a learning rate."""
     log, previous_rate = create_continuous_log(worker_count), 1.0
     log.settings = msgspec.structs.replace(log.settings, learning_rate=1.0, window=window)
-    earlier = version4_ledger.create_ledger(log.settings, log.membership)
-    with pytest.MonkeyPatch.context() as patch:
-
-        def advance_earlier_ledger(_, *arguments):
-            nonlocal earlier
-            earlier, update = transitions.advance_ledger(earlier, *arguments)
-            return Transition(convert_ledger(earlier), update, ())
-
-        patch.setattr("tests.progress.logs.advance_ledger", advance_earlier_ledger)
+    with use_earlier_rules(log):
         for step_count, absent, rate in periods:
             if rate != previous_rate:
                 log.append_amendment("set", overrides={"training.learning_rate": rate})
@@ -144,6 +153,56 @@ def create_upgraded_log(worker_count, periods, window=None):
             previous_rate = rate
     log.append_rounds(10, rate=previous_rate)
     return log
+
+
+def create_imported_log(earlier_step_count, **fields):
+    """Continue a log of release 0.5.0, with that many steps under release 0.6.0."""
+    log = JobLog(4, decay_rounds=50)
+    log.record_update, log.head = lambda *_: None, protocol.EntryId(0, 900)
+    cursors = dict.fromkeys(range(4), fields["position"])
+    earlier = protocol.resume_ledger(log.settings, log.membership, 900, cursors=cursors, **fields)
+    with use_earlier_rules(log, earlier):
+        log.append_rounds(earlier_step_count)
+    return log
+
+
+@pytest.mark.parametrize("repeated_count", [5, 300])
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_a_finish_keeps_the_steps_that_a_repair_of_the_release_repeats(repeated_count, is_restored):
+    log = JobLog(4, 2000, decay_rounds=50)
+    with use_earlier_rules(log):
+        log.append_rounds(100)
+        log.append_rounds(740, [1])
+        while log.plan.position >= 840:
+            log.append_round()
+        log.append_rounds(repeated_count)
+        if is_restored:
+            log.append_amendment("restore", checkpoint_index=0)
+    log.append_amendment("finish")
+    assert not log.finish_job().missing_workers
+    assert log.plan.position == (0 if is_restored else 840) + 50
+
+
+@pytest.mark.parametrize("earlier_step_count", [0, 200])
+def test_a_finish_keeps_the_steps_that_an_imported_rollback_repeats(earlier_step_count):
+    log = create_imported_log(earlier_step_count, round_number=700, position=100)
+    log.append_amendment("finish")
+    log.finish_job()
+    assert log.plan.position == 700 + 50
+
+
+def test_an_imported_debt_has_the_share_of_the_steps_that_lacked_the_worker():
+    """Worker 3 has missed a quarter of the rate, in which each other worker had a third."""
+    log = create_imported_log(0, round_number=200, position=200, debts={3: 0.25})
+    summary, expected = log.summarize_weights(), 0.75 / 4 / (0.75 / 4 + 0.25 / 3)
+    assert summary.applied_weights[3] == pytest.approx(expected)
+    assert not summary.has_unverified_weights
+
+
+@pytest.mark.parametrize(("step_count", "debts"), [(0, {2: 0.2, 3: 0.2}), (20, {3: 0.2})])
+def test_an_inexact_imported_debt_gives_unverified_weights(step_count, debts):
+    log = create_imported_log(step_count, round_number=200, position=200, debts=debts)
+    assert log.summarize_weights().has_unverified_weights
 
 
 @pytest.mark.parametrize(

@@ -48,7 +48,12 @@ def describe_shard(
     elif cluster.run is not None:
         raise InputError("--data is missing; a run needs the path of the new worker's shard")
     elif statistics_path is not None:
-        shard = read_statistics(statistics_path, cluster.job.data, manifest.encoding)
+        shard = read_statistics(
+            statistics_path,
+            cluster.job.data,
+            manifest.encoding,
+            has_changed_window=_has_changed_window(cluster),
+        )
         if shard.row_count and (
             names := manifest.encoding.get_column_names() - shard.columns.keys()
         ):
@@ -60,6 +65,10 @@ def describe_shard(
     elif manifest.job.data.weighting == "rows":
         raise InputError('data.weighting = "rows" needs a row count; pass --statistics or --data')
     return UNKNOWN_SHARD
+
+
+def _has_changed_window(cluster: Cluster) -> bool:
+    return cluster.job.data.window_ages != cluster.kit.manifest.job.data.window_ages
 
 
 def _check_shard_is_new(
@@ -191,7 +200,7 @@ def scale_row_count(
         return max(1, round(shard.row_count / _average_ratios(cluster, ratios)))
     if predecessor is not None and (row_count := _get_signed_row_count(cluster, predecessor)):
         return max(1, round(row_count))
-    _warn_of_unknown_rows(shard, others)
+    _check_unknown_rows(cluster, shard, others)
     return shard.row_count
 
 
@@ -207,7 +216,7 @@ def compute_updated_weights(
     row_counts = _count_present_rows(cluster, others)
     signed_counts = get_amended_row_counts(cluster)
     if not (ratios := _compute_growth_ratios(cluster, row_counts)):
-        _warn_of_unknown_rows(shard, others)
+        _check_unknown_rows(cluster, shard, others)
     amended_indexes = {
         i
         for i in ratios
@@ -225,7 +234,14 @@ def compute_updated_weights(
     return weights | {index: weight}
 
 
-def _warn_of_unknown_rows(shard: ShardStatistics, others: Mapping[int, PresentShard]) -> None:
+def _check_unknown_rows(
+    cluster: Cluster, shard: ShardStatistics, others: Mapping[int, PresentShard]
+) -> None:
+    if others and _has_changed_window(cluster):
+        raise InputError(
+            f"no member has reported its rows in the present data.window, so {shard.path} has no "
+            "known share of the rows; repeat this command once the workers train with that window"
+        )
     if others:
         _logger.warning(
             "no member has reported its rows, so the weight of %s is relative to the shards as "

@@ -30,7 +30,8 @@ from gradmesh.worker.query_handler import Query
 class PresentShard(NamedTuple):
     """`fingerprint` and `row_count` are from its worker's report, if there is one.
 
-    If that report precedes an "update", `row_count` is the update's.
+    If that report precedes an "update", `row_count` is the update's. A count from another
+    `data.window` is None.
     `path` is set if this machine has the shard.
     """
 
@@ -60,7 +61,7 @@ def describe_present_shards(cluster: Cluster, indexes: Collection[int]) -> dict[
     reports, shards = _fetch_reports(cluster, needs_all=True), {}
     signed_shards = cluster.kit.get_signed_shards()
     outdated_indexes = _find_outdated_reports(cluster, reports)
-    signed_counts = get_amended_row_counts(cluster)
+    signed_counts, window_ages = get_amended_row_counts(cluster), cluster.job.data.window_ages
     id_counts = Counter(shard.location.id for shard in signed_shards.values())
     for index in indexes:
         path, shard_id = None, signed_shards[index].location.id
@@ -71,16 +72,22 @@ def describe_present_shards(cluster: Cluster, indexes: Collection[int]) -> dict[
             path = find_local_shard(signed_shards[index])
         report = reports.get(index, WorkerReport(index, 0))
         path = path if path and path_exists(path) else None
-        shards[index] = PresentShard(_get_fingerprint(report), report.row_count, path)
+        row_count = report.row_count if report.window == window_ages else None
+        shards[index] = PresentShard(_get_fingerprint(report), row_count, path)
         if index in outdated_indexes:
             shards[index] = PresentShard((), None if path else signed_counts.get(index), path)
     return shards
 
 
 def get_amended_row_counts(cluster: Cluster) -> dict[int, int]:
-    """Return the rows that each shard had at its latest "add" or "update"."""
-    records = (record for record in cluster.kit.list_records() if record.shard_row_count)
-    return {record.amendment.member.index: record.shard_row_count for record in records}
+    """Return each shard's rows at its latest "add" or "update", in the present window."""
+    row_counts: dict[int, int] = {}
+    for record in cluster.kit.list_records():
+        if record.amendment.overrides.keys() & {"data.window", "data.label_delay"}:
+            row_counts.clear()
+        elif record.shard_row_count:
+            row_counts[record.amendment.member.index] = record.shard_row_count
+    return row_counts
 
 
 def fetch_fingerprints(cluster: Cluster) -> dict[int, ShardFingerprint]:

@@ -81,6 +81,11 @@ class DataConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_onl
         return math.inf if self.window is None else parse_duration("data.window", self.window)
 
     @property
+    def window_ages(self) -> tuple[float, float | None]:
+        """The lowest and the highest age of a trained row, in seconds. None is no limit."""
+        return self.label_delay_seconds, self.window_seconds if self.window else None
+
+    @property
     def label_delay_seconds(self) -> float:
         delay = self.label_delay
         return 0.0 if delay is None else parse_duration("data.label_delay", delay)

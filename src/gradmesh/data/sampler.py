@@ -133,6 +133,10 @@ class ShardSampler:
         self._format_digest = xxhash.xxh3_64_hexdigest(msgspec.json.encode(row_format))
         self._load_shard(self._config, previous, may_fork and current_thread() is main_thread())
 
+    @property
+    def window_ages(self) -> tuple[float, float | None]:
+        return self._config.window_ages
+
     def update_config(self, config: DataConfig) -> None:
         """Apply another window or label delay. This blocks until the rows are loaded."""
         if config != self._config:

@@ -58,6 +58,7 @@ class WorkerReport(Struct, frozen=True, array_like=True):
         round: That in which its values last changed, or one above that of the previous report.
         newest_row_time: In seconds since 1970. None without `data.time_column`.
         row_count: The rows of its shard, within the window.
+        window: The `DataConfig.window_ages` with which it has counted them.
     """
 
     index: _Count
@@ -66,6 +67,7 @@ class WorkerReport(Struct, frozen=True, array_like=True):
     quality: Quality | None = None
     row_count: _Count | None = None
     files: FileSample | None = None
+    window: tuple[float, float | None] = (0.0, None)
 
 
 class QualityBoard:

@@ -25,11 +25,15 @@ _logger = logging.getLogger(__name__)
 
 
 class _StatisticsFile(Struct):
-    """`roles` are the column declarations of the [data] table that gave `statistics`."""
+    """`roles` are the column declarations of the [data] table that gave `statistics`.
+
+    `window_ages` are that table's too. A file of release 0.6.0 or earlier has None.
+    """
 
     roles: dict[str, str]
     statistics: ShardStatistics
     hash_key_digest: str = ""
+    window_ages: tuple[float, float | None] | None = None
 
 
 def write_statistics(job_path: Path, shard_path: Path, output_path: Path) -> ShardStatistics:
@@ -45,7 +49,9 @@ def write_statistics(job_path: Path, shard_path: Path, output_path: Path) -> Sha
             output_path,
         )
     content = msgspec.json.encode(
-        _StatisticsFile(config.get_roles(), statistics, _compute_key_digest(config))
+        _StatisticsFile(
+            config.get_roles(), statistics, _compute_key_digest(config), config.window_ages
+        )
     )
     with open_output_file(output_path) as stream:
         stream.write(msgspec.json.format(content))
@@ -60,13 +66,18 @@ def find_statistics_files(directory: Path) -> list[Path]:
 
 
 def read_statistics(
-    path: Path, config: DataConfig, encoding: FeatureEncoding | None = None
+    path: Path,
+    config: DataConfig,
+    encoding: FeatureEncoding | None = None,
+    *,
+    has_changed_window: bool = False,
 ) -> ShardStatistics:
     """Return the statistics in `path`, with `path` as their name in later messages.
 
     Args:
         encoding: That of an existing job. The statistics may also declare its keys and numbers,
             and ignore the columns that it does not use.
+        has_changed_window: Whether `set` has changed it, so that a file must state its own.
     """
     try:
         content = msgspec.json.decode(path.read_bytes(), type=_StatisticsFile)
@@ -79,6 +90,13 @@ def read_statistics(
         raise InputError(
             f"{path}: computed with another data.hash_key than the job has; run `gradmesh "
             "statistics` again with the current job file"
+        )
+    is_unknown = content.window_ages is None and not has_changed_window
+    if config.weighting == "rows" and not is_unknown and content.window_ages != config.window_ages:
+        raise InputError(
+            f"{path}: its rows were not counted with the job's data.window = {config.window!r} and "
+            f'data.label_delay = {config.label_delay!r}, which data.weighting = "rows" needs; put '
+            "these values into the job file, and run `gradmesh statistics` again"
         )
     implied_roles = {}
     if encoding:

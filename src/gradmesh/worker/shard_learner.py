@@ -105,7 +105,8 @@ class ShardLearner(LearnerWrapper):
         if self._monitor:
             files = self._monitor.get_file_sample(sampler)
         newest_time = sampler.window_rows.newest_time
-        return WorkerReport(index, round_number, newest_time, quality, sampler.row_count, files)
+        row_count, ages = sampler.row_count, sampler.window_ages
+        return WorkerReport(index, round_number, newest_time, quality, row_count, files, ages)
 
 
 def follow_batch_size(shard: ShardSampler | GrowingShard, overrides: Overrides) -> None:
