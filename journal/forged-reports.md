@@ -18,3 +18,9 @@ Commands verify the reports of all answers, and take the newest. The special cas
 **What no signature prevents.** A worker can lie about its own rows, as it can with its shard, and so change its site's means. A relay can withhold reports, or pass on old ones. The HTML report's row ages come from the workers' histories, which are not verified.
 
 **Tests:** `test_a_relay_cannot_forge_another_workers_report`, which was an expected failure, and `test_a_command_takes_a_row_count_only_with_the_signature_of_its_worker`. They replace the tests of a report from the future, and of the special case.
+
+## A report that nothing could replace
+
+A review of the changed tests found that a tampered worker could sign its own report with the highest round that decodes. After its repair, no report could have a higher one, so the false quality and row count stayed. That was shown in a unit test only.
+A fixed lower limit has the same fault. A worker now ignores a report that is over 2^40 rounds ahead of its own round, so the limit rises with the job.
+The test is `test_false_report_from_the_future_is_replaced_by_the_next_true_one`.

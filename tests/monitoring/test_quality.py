@@ -86,12 +86,7 @@ def receive_envelopes(gossip, envelopes):
     gossip.receive_reports(0, quality_gossip._MAGIC + msgspec.msgpack.encode(list(envelopes)))
 
 
-NEVER_EXPIRES = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="no report can have a higher round"
-)
-
-
-@pytest.mark.parametrize("false_round", [10**9, pytest.param(2**48, marks=NEVER_EXPIRES)])
+@pytest.mark.parametrize("false_round", [10**9, 2**40 + 19, 2**48])
 def test_false_report_from_the_future_is_replaced_by_the_next_true_one(false_round):
     """Worker 1 has signed it while it ran tampered code. Worker 7 is no member."""
     (other, board), (repaired, repaired_board) = create_gossip(0, 1.0), create_gossip(1, 6.0)

@@ -19,6 +19,8 @@ _Value = Annotated[float, Meta(ge=0, le=1000)]
 
 # A larger job reports less often, so a link carries at most about 30 kB a second.
 _REPORTS_PER_SECOND = 100
+# No honest report is this far ahead of any worker's round.
+_MAX_ROUND_LEAD = 2**40
 
 
 class Quality(Struct, frozen=True, array_like=True):
@@ -80,8 +82,13 @@ class QualityBoard:
     def list_reports(self) -> tuple[WorkerReport, ...]:
         return tuple(self.reports.values())
 
-    def merge_reports(self, envelopes: Iterable[Envelope], signer: Signer) -> None:
-        """Raise ValueError, and accept none, if a new report is malformed or forged."""
+    def merge_reports(
+        self, envelopes: Iterable[Envelope], signer: Signer, job_round: float = math.inf
+    ) -> None:
+        """Raise ValueError, and accept none, if a new report is malformed or forged.
+
+        The highest accepted round rises with `job_round`, so a later report can replace any.
+        """
         candidates = [
             (decode_statement(item.content, WorkerReport), item)
             for item in envelopes
@@ -89,7 +96,8 @@ class QualityBoard:
         ]
         if any(report.index != item.index for report, item in candidates):
             raise ValueError("a worker has signed a report with another worker's index")
-        candidates = [pair for pair in candidates if self._is_newer(*pair)]
+        max_round = job_round + _MAX_ROUND_LEAD
+        candidates = [x for x in candidates if x[0].round <= max_round and self._is_newer(*x)]
         verify_envelopes(signer, [item for _, item in candidates], WorkerReport)
         for report, item in candidates:
             if self._is_newer(report, item):

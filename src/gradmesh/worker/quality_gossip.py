@@ -73,6 +73,7 @@ class QualityGossip:
         self._board.merge_reports(
             (x for x in envelopes if x.index in members and len(x.content) <= _MAX_REPORT_BYTES),
             self._signer,
+            node.state.plan.round,
         )
         if (parent := node.roles.router.parent) and parent.peer == peer:
             self._parent_message = peer, envelopes
@@ -91,7 +92,7 @@ class QualityGossip:
         envelope = sign_statement(self._signer, node.index, report)
         # A diverging model's loss can exceed the range that the other workers accept.
         with suppress(ValueError):
-            self._board.merge_reports([envelope], self._signer)
+            self._board.merge_reports([envelope], self._signer, node.state.plan.round)
 
     def _list_unknown_reports(self, parent: int) -> list[Envelope]:
         """Otherwise a parent would decode the whole job's reports once for each child."""
