@@ -117,6 +117,7 @@ class BackgroundWorker:
         if state := self._final_state:
             self._final_state = None
             yield from learner.load_state(state)
+        yield from learner.finish_iteration()
         return event
 
     def close(self) -> None:

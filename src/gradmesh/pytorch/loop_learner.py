@@ -32,6 +32,7 @@ from gradmesh.migration.pytorch_state import (
 from gradmesh.protocol import Gradient, GradientTask, LearnerState, Step, override_table
 from gradmesh.pytorch.write_history import WriteExample, WriteHistory
 from gradmesh.training.config import TrainingConfig
+from gradmesh.training.pytorch.gradients import GradientSum
 from gradmesh.training.pytorch.replica import Replica
 from gradmesh.training.pytorch.schedule import (
     MAX_EDIT_COUNT,
@@ -143,6 +144,8 @@ class LoopLearner:
         self._lacks_writes = False
         # The loop's edits that the last step has not adopted.
         self._lost_edits: Settings = {}
+        # That of the job's last step.
+        self._last_gradient: Gradient | None = None
 
     def get_parameters(self) -> FloatVector:
         state = self._detached_state
@@ -178,6 +181,9 @@ class LoopLearner:
             raise
 
     def _compute_gradient(self, task: GradientTask) -> LoopCall[Gradient]:
+        rounds = override_table(self._config, "training", task.overrides).rounds
+        if task.position >= rounds and self._positions:
+            return self._create_unused_gradient(task)
         yield from self._attach_module(task)
         if (task.position, task.step_index) != (self._position, self._step_index):
             # Fewer iterations could change what such a loop does.
@@ -203,7 +209,25 @@ class LoopLearner:
         )
         # Only a loop that reads `round` can have a flag that follows it.
         prevents_restore = result.reads_round and self._writes.prevents_restore(task.position)
+        self._last_gradient = gradient if task.position + 1 == rounds else None
         return replace(gradient, has_expired_rows=prevents_restore)
+
+    def _create_unused_gradient(self, task: GradientTask) -> Gradient:
+        """A round after the last step only shows who is present. A body would repeat the writes.
+
+        It repeats the last gradient if there is one, because the clip's medians follow it.
+        """
+        result = self._outcome.result
+        if result.is_loader_empty or task.has_zero_labels:
+            return Gradient(None, 0.0, task.step_index, self._weight)
+        if (gradient := self._last_gradient) is None:
+            values, tables, _ = GradientSum(self._replica.flat_module).compute_mean()
+            gradient = Gradient(values, result.loss, 0, self._weight, tables=tables)
+        return replace(
+            gradient,
+            next_step_index=task.step_index + task.step_count,
+            has_expired_rows=result.reads_round and self._writes.prevents_restore(task.position),
+        )
 
     def apply_step(self, step: Step) -> LoopCall[None]:
         yield from self._attach_module(step)
@@ -259,6 +283,17 @@ class LoopLearner:
                     f"{key} starts as {initial.get(key)} here and as {expected.get(key)} in the "
                     "job; use the same optimizer and scheduler arguments on every worker"
                 )
+
+    def finish_iteration(self) -> LoopCall[None]:
+        """Call it at the job's end. The loop must not repeat the writes of a loaded final state."""
+        replica, result = self._replica, self._outcome.result
+        if self._is_in_step and replica.has_final_writes and not result.is_loader_empty:
+            state, position = replica.save_state(), self._schedule.position
+            # A loop that ends without reading `is_finished` keeps what it writes.
+            replica.undo_final_writes(position - 1)
+            self._is_in_step = False
+            if (yield Body(position, result.next_step_index, 0)).loops_until_finished:
+                replica.load_state(state)
 
     def _update_rate_factor(self, call: GradientTask | Step) -> None:
         """After `gradmesh finish`, the loop's rates decay linearly, on top of its own schedule."""

@@ -206,7 +206,8 @@ class Contributor:
         now: float,
     ) -> None:
         result, self._lookahead = output
-        if not task.needs_validation:
+        # After the last step, a learner need not compute a new gradient.
+        if not task.needs_validation and task.position < self._settings.rounds:
             start = task.step_index + (self._lookahead.used_count if self._lookahead else 0)
             step_count = min(task.step_count, result.total.next_step_index - start)
             self._step_durations.append((now - self.started_at) / max(1, step_count))

@@ -242,6 +242,10 @@ class Replica:
         names = (self._written_names | self._new_buffers.keys()) & earlier_values.keys()
         self._new_buffers, self._overwritten_values = {}, {n: earlier_values[n] for n in names}
 
+    @property
+    def has_final_writes(self) -> bool:
+        return bool(self._overwritten_values)
+
     def undo_final_writes(self, position: int) -> None:
         """If the job goes back to `position`, they are due only after its next last step."""
         if self._overwritten_values and position < self.schedule.position:
