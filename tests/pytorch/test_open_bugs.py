@@ -89,3 +89,17 @@ def test_a_restart_resumes_a_batch_that_has_several_steps(provision_kits, tmp_pa
     run_loop(15)
     run_loop(20)
     assert rows == {position: position for position in range(20)}
+
+
+def test_an_extension_keeps_the_write_of_each_step():
+    def run_body(position):
+        module.count.detach().add_(1)
+        if position == 5:
+            module.weight.detach().mul_(0.5)
+        module.weight.grad = torch.zeros(1)
+
+    module = nn.ParameterDict({"weight": torch.ones(1), "count": torch.zeros(1)})
+    loop = SingleLoop(module, torch.optim.SGD([module.weight]), run_body)
+    for position in [*range(8), *range(3, 8)]:
+        loop.run_round(position)
+    assert (module.weight.item(), module.count.item()) == (0.5, 13)
