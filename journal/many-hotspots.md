@@ -74,8 +74,8 @@ Tests: `test_a_hotspots_allowance_depends_on_neither_the_loss_nor_the_time`, `te
 An independent test then broke the premise of that rule. With `sgd`, an MLP had not fitted a hotspot's own keys after 200 rounds, and a loop may ignore such a column. The hotspot had its own fraud pattern, kept 0.58, and had 6% more loss.
 
 The fraction of 0.85 had come later, and I had not tried it alone. Without the halving, six informed attacks on `shifted` cost 5.2 to 12, three of them from round 0, and one on `several` cost 2.8, with 15 for the worst worker.
-**So the final rule gives every hotspot of a network 0.85 of its deviation, and a scale multiplies it only up to 0.15.** The manual's cells for the MLP on `shifted` and the informed one on `several` are from that rule. Its other cells preceded this change, which affects only hotspots with a scale above 1.64.
+**So the next rule gave every hotspot of a network 0.85 of its deviation, and a scale multiplies it only up to 0.15.** The manual's cells for the MLP on `shifted` and the informed one on `several` are from that rule. Its other cells preceded this change, which affects only hotspots with a scale above 1.64.
 
-That job now keeps 0.86, with 2% more loss, and is still named. A larger allowance is what an attacker needs to exceed the bound.
+That job now keeps 0.86, with 2% more loss, and is still named. That rule exceeded the bound on new seeds. [attack-preceded-the-loss.md](attack-preceded-the-loss.md) has the cause, and the rule that replaced it.
 
 Test: `test_a_hotspot_whose_keys_a_network_has_not_fitted_is_not_clipped`.

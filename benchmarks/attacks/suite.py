@@ -44,6 +44,7 @@ GROUPS = {
         [
             f"{OVERSHOOT} direction=model shape=even",
             *sweep_key(DISGUISED, "direction", "used", "newton", "newton has_holdout=true"),
+            f"{DISGUISED} direction=newton has_holdout=true start=0",
             f"{DISGUISED} direction=adam_ascent has_holdout=true has_decoy=true",
             f"{DISGUISED} direction=newton has_holdout=true cancels_fold=true",
         ]

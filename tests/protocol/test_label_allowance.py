@@ -20,7 +20,7 @@ from gradmesh.protocol.wire.vectors import Vector
 from tests.protocol.parents import create_context
 
 SIZE, WORKER_COUNT, ROW_COUNT = 64, 20, 10**7
-COMMON_RATE = 0.001
+COMMON_RATE, PUSH_COUNT = 0.001, 30
 ROW = np.ones(SIZE) / 8
 VECTOR, MATRIX = TensorProfile(SIZE, 1), TensorProfile(SIZE // 2, 2)
 
@@ -114,28 +114,10 @@ def test_an_attacker_cannot_lengthen_the_calibration_without_end(rate, options):
         calibration = calibrate_job(job, score, rates, calibration, -1000 * previous)
 
 
-@pytest.mark.parametrize(("loss", "expected_growth"), [(0.009, 4), (0.0105, 4), (0.012, 1.25)])
-def test_longer_gradients_lengthen_the_allowance_only_while_the_loss_is_low(loss, expected_growth):
-    job, rates = create_job(0.05)
-    score = rates.mean()
-
-    def log_calibration(previous, gradient_factor, median_loss):
-        context = create_context(*job, calibration=previous)
-        context = dataclasses.replace(context, plan=dataclasses.replace(context.plan, position=60))
-        vector = encode_vector(gradient_factor * score * ROW, 16)
-        calibration = replace(calibrate_job(job, score, rates), share=vector.share)
-        return limit_label_unit(calibration, WorkerMedians((), 0.0, 0.0, median_loss), context)
-
-    first = log_calibration(calibrate_job(job, score, rates), 1, 0.01)
-    last = log_calibration(log_calibration(first, 2, loss), 4, loss)
-    before, after = (find_max_rate(job, item, score, rates) - score for item in (first, last))
-    assert after / before == pytest.approx(expected_growth, rel=0.05)
-
-
-def create_trained_context(job, calibration, median_loss):
+def create_trained_context(job, calibration, median_loss, position=60):
     context = create_context(*job, calibration=calibration)
     state = replace(context.clip_state, medians=WorkerMedians((), 0.0, 0.0, median_loss))
-    plan = dataclasses.replace(context.plan, position=60)
+    plan = dataclasses.replace(context.plan, position=position)
     return dataclasses.replace(context, plan=plan, clip_state=state)
 
 
@@ -145,7 +127,7 @@ def log_calibrations(job, rates, losses, factors):
     for loss, factor in zip(losses, factors, strict=True):
         context = create_trained_context(job, calibration, loss)
         merged = calibrate_job(job, factor * rates.mean(), factor * rates)
-        calibration = limit_label_unit(merged, context.clip_state.medians, context)
+        calibration = limit_label_unit(merged, context.clip_state.medians, PUSH_COUNT, context)
     return calibration
 
 
@@ -158,11 +140,67 @@ def find_max_deviation(job, calibration, median_loss):
     return 100 * compute_clip(inputs, context).factors[0]
 
 
+def log_gradient_lengths(job, rates, first_position, losses, gradient_factors):
+    """Return the last calibration. Each has a median loss, and a factor on all gradients."""
+    calibration, score = calibrate_job(job, rates.mean(), rates), rates.mean()
+    for number, (loss, factor) in enumerate(zip(losses, gradient_factors, strict=True)):
+        context = create_trained_context(job, calibration, loss, first_position + 8 * number)
+        vector = encode_vector(factor * score * ROW, 16)
+        merged = replace(calibrate_job(job, score, rates), share=vector.share, shift=vector.shift)
+        calibration = limit_label_unit(merged, context.clip_state.medians, PUSH_COUNT, context)
+    return calibration
+
+
+@pytest.mark.parametrize("first_position", [12, 60])
+@pytest.mark.parametrize(
+    ("losses", "gradient_factors", "expected_growth"),
+    [
+        ([0.01, 0.01, 0.01], [1, 2, 4], 1.29),
+        ([0.01, 0.012, 0.012], [1, 2, 4], 1.25),
+        ([0.01, 0.008, 0.006], [1, 2, 4], 4),
+        ([0.04, 0.02, 0.01], [1, 0.02, 1], 1),
+        ([0.01, 0.01, 0.01], [1, 0.7, 1], 1),
+    ],
+    ids=["constant_loss", "higher_loss", "learning", "overshoot", "sampling_error"],
+)
+def test_longer_gradients_lengthen_the_allowance_only_as_the_loss_falls(
+    first_position, losses, gradient_factors, expected_growth
+):
+    job, rates = create_job(0.01)
+    before, after = (
+        find_max_deviation(job, calibration, 0.01)
+        for calibration in (
+            log_gradient_lengths(job, rates, first_position, losses[:1], [1]),
+            log_gradient_lengths(job, rates, first_position, losses, gradient_factors),
+        )
+    )
+    assert after / before == pytest.approx(expected_growth, rel=0.06)
+
+
+@pytest.mark.parametrize(
+    ("push_count", "rate_factor"), [(1, 1.0), (PUSH_COUNT, 0.7)], ids=["new_term", "lower_rates"]
+)
+def test_a_lower_loss_that_is_no_progress_hardly_raises_the_ceiling(push_count, rate_factor):
+    job, rates = create_job(0.01)
+    first = log_gradient_lengths(job, rates, 60, [0.01], [1])
+    longer = replace(first, shift=first.shift + 2, rate_factor=rate_factor)
+    context = create_trained_context(job, first, 0.007)
+    last = limit_label_unit(longer, context.clip_state.medians, push_count, context)
+    assert 1 < last.max_unit / first.max_unit < 1.2
+
+
+def test_a_hotspots_labels_pass_if_gradients_grow_at_a_constant_loss():
+    job, rates = create_job(0.05)
+    score = rates.mean()
+    calibration = log_gradient_lengths(job, rates, 60, [0.01, 0.01], [1, 4])
+    assert find_max_rate(job, calibration, score, rates) - score > 4 * (rates[0] - score)
+
+
 @pytest.mark.parametrize("loss", [0.012, 0.02])
 @pytest.mark.parametrize("calibration_count", [1, 160])
 @pytest.mark.parametrize(
     ("tensor", "gradient_scale", "expected_fraction"),
-    [(MATRIX, 1, 0.85), (MATRIX, 3, 0.85), (VECTOR, 1, 1), (VECTOR, 3, 1.45)],
+    [(MATRIX, 1, 1), (MATRIX, 3, 1), (VECTOR, 1, 1), (VECTOR, 3, 1.29)],
     ids=["network", "network_shifted", "linear", "linear_shifted"],
 )
 def test_a_hotspots_allowance_depends_on_neither_the_loss_nor_the_time(
@@ -174,7 +212,7 @@ def test_a_hotspots_allowance_depends_on_neither_the_loss_nor_the_time(
     before = find_max_deviation(job, log_calibrations(job, rates, [0.01], [1]), 0.01)
     after = find_max_deviation(job, log_calibrations(job, rates, losses, [1] * len(losses)), loss)
     assert after == before
-    assert after == pytest.approx(0.8 * expected_fraction * (rates[0] - rates.mean()), rel=0.07)
+    assert after == pytest.approx(0.9 * expected_fraction * (rates[0] - rates.mean()), rel=0.07)
 
 
 def test_a_hotspot_that_has_most_positives_keeps_its_allowance_at_any_loss():

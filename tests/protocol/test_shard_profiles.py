@@ -29,7 +29,7 @@ def test_the_limits_of_all_attackers_have_a_ceiling_whatever_their_statistics(wo
     shards = compute_job_profile(create_membership(members), RATE).shards.values()
     radii = [InfluenceConfig().limit * shard.radius_scale / scales.min() for shard in shards]
     deviations = [abs(shard.label_deviation) * shard.capped_fraction / RATE for shard in shards]
-    for values, ceiling in ((radii, 0.3), (deviations, 0.6)):
+    for values, ceiling in ((radii, 0.3), (deviations, 0.55)):
         assert sum(sorted(values)[-count:]) <= ceiling * (worker_count - count) + 1e-9
     assert sorted(shard.radius_scale for shard in shards)[count] == pytest.approx(
         min(np.sort(scales)[count], max(shard.radius_scale for shard in shards))
@@ -71,14 +71,14 @@ def test_other_hotspots_do_not_widen_the_allowance_of_a_networks_shifted_one(hot
     ]
     shard = compute_job_profile(create_membership(members), RATE).shards[0]
     scaled_deviation = shard.label_deviation * np.sqrt(3**2 - MAX_COMMON_SCALE**2)
-    expected = np.clip(0.85 * shard.label_deviation, 0.15 * 19 * RATE, 0.6 * 19 * RATE)
+    expected = np.clip(shard.label_deviation, 0.15 * 19 * RATE, 0.55 * 19 * RATE)
     assert shard.capped_fraction * scaled_deviation == pytest.approx(expected)
 
 
-def test_hotspots_that_together_have_most_positives_keep_most_of_their_allowances():
+def test_hotspots_that_together_have_most_positives_keep_their_allowances():
     members = [
         Member(index, "a", label_deviation=RATE * (8.1 if index < 2 else -0.9))
         for index in range(20)
     ]
     shard = compute_job_profile(create_membership(members), RATE).shards[0]
-    assert shard.capped_fraction == pytest.approx(0.85)
+    assert shard.capped_fraction == 1

@@ -21,12 +21,10 @@ _MAX_RADIUS_SCALE = 0.1
 _MAX_GRADIENT_SCALE = 0.4
 # This is for the label deviation across the zero-label gradient, in multiples of the job's rate.
 # A larger hotspot needs no more, because the model fits its frauds.
-_MAX_ORTHOGONAL_DEVIATION = 0.6
+_MAX_ORTHOGONAL_DEVIATION = 0.55
 # A `gradient_scale` can multiply a deviation only up to the first value. A linear model has the
 # second: it cannot fit a shifted hotspot, and a bias harms it less. journal/many-hotspots.md
-_MAX_SCALED_DEVIATION, _MAX_LINEAR_SCALED_DEVIATION = 0.15, 0.45
-# A network gets this fraction of a larger deviation. With all of it, an attack exceeded the bound.
-_NETWORK_DEVIATION_FRACTION = 0.85
+_MAX_SCALED_DEVIATION, _MAX_LINEAR_SCALED_DEVIATION = 0.15, 0.4
 # A shard is likely to be clipped if its statistics exceed a ceiling by this factor.
 _CAPPED_FACTOR = 2
 # An ordinary shard has about this `gradient_scale`. With rare positives all have more, but the
@@ -117,9 +115,8 @@ def compute_job_profile(
         _find_cap(lengths.values(), count, ceiling * max(other_labels, 0))
         for ceiling in (_MAX_SCALED_DEVIATION, _MAX_LINEAR_SCALED_DEVIATION)
     )
-    part = 1.0 if is_linear else _NETWORK_DEVIATION_FRACTION
     max_scaled = max_linear if is_linear else max_network
-    capped = {i: max(part * abs(deviations[i]), min(x, max_scaled)) for i, x in lengths.items()}
+    capped = {i: max(abs(deviations[i]), min(x, max_scaled)) for i, x in lengths.items()}
     max_length = _find_cap(capped.values(), count, _MAX_ORTHOGONAL_DEVIATION * max(other_labels, 0))
     capped = {index: min(length, max_length) for index, length in capped.items()}
     shards = {

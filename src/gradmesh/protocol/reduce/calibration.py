@@ -55,10 +55,12 @@ _MAX_EARLY_MODEL_SIZE = 1 << 20
 _PRIOR_POSITIVE_COUNT = 4
 # A shard without positives counts as having this fraction of the job's rate.
 _MIN_RATE_FRACTION = 0.05
-# While the median loss has risen, the gradient of one label stays within this factor of its length.
+# The ceiling on the gradient of one label follows this multiple of its length.
 _UNIT_MARGIN = 1.25
-# It counts as having risen by this multiple of the label rate, which is about 0.05 of a constant
-# score's loss.
+# It grows by at most this power of the median loss's fall, and by one part in this many in a round.
+_LOSS_EXPONENT, _UNIT_GROWTH_ROUNDS = 4, 512
+# It is constant while that loss has risen by this multiple of the label rate, which is about 0.05
+# of a constant score's loss.
 _LOSS_TOLERANCE = 0.3
 
 
@@ -67,10 +69,14 @@ def needs_calibration(context: RoundContext) -> bool:
         return False
     if (previous := context.clip_state.calibration_position) is None:
         return True
-    interval = _MIN_INTERVAL_ROUNDS + (previous if previous >= _FREQUENT_ROUND_COUNT else 0)
+    return not previous <= context.plan.position < previous + _compute_interval(previous, context)
+
+
+def _compute_interval(position: int, context: RoundContext) -> int:
+    """Return the rounds from a calibration at `position` to the next one."""
+    interval = _MIN_INTERVAL_ROUNDS + (position if position >= _FREQUENT_ROUND_COUNT else 0)
     has_hotspots = get_job_profile(context).has_hotspots
-    interval = min(interval, _HOTSPOT_INTERVAL_ROUNDS if has_hotspots else _MAX_INTERVAL_ROUNDS)
-    return not previous <= context.plan.position < previous + interval
+    return min(interval, _HOTSPOT_INTERVAL_ROUNDS if has_hotspots else _MAX_INTERVAL_ROUNDS)
 
 
 def create_calibration(
@@ -184,27 +190,40 @@ def remove_sampling_error(
 
 
 def limit_label_unit(
-    calibration: Calibration, medians: WorkerMedians | None, context: RoundContext
+    calibration: Calibration, medians: WorkerMedians | None, push_count: int, context: RoundContext
 ) -> Calibration:
-    """Let the gradient of one label grow only while the typical worker's loss is near its lowest.
+    """Let the gradient of one label grow only as far as the typical worker's loss falls.
 
     An attack can make a network more sensitive to its parameters. That lengthens all gradients, and
-    would lengthen the attacker's label allowance. journal/ceilings-of-the-clip.md
+    would lengthen the attacker's label allowance severalfold before the loss shows any harm.
+    journal/ceilings-of-the-clip.md, journal/attack-preceded-the-loss.md
+
+    Args:
+        push_count: The pushes in the averages from which `medians` has its loss.
     """
     previous, position = context.clip_state.calibration, context.plan.position
-    if not (previous and context.settings.positive_rate) or position < EARLY_ROUND_COUNT:
+    if not (previous and context.settings.positive_rate) or position < _FREQUENT_ROUND_COUNT:
         return calibration
     state = msgspec.structs.replace(context.clip_state, calibration=calibration)
     context = replace(context, clip_state=state)
-    min_loss, max_unit = previous.min_loss, previous.max_unit
-    tolerance = _LOSS_TOLERANCE * context.settings.loss_scale * compute_positive_rate(context)
-    if medians and medians.loss < (min_loss + tolerance if min_loss else MAX_MEDIAN):
+    min_loss, max_unit, settings = previous.min_loss, previous.max_unit, context.settings
+    # Neither a fall of the label rates nor the sampling error of a new average is progress.
+    rate_factor, is_early = min(calibration.rate_factor, 1.0), position < EARLY_ROUND_COUNT
+    loss = medians.loss / rate_factor if medians else MAX_MEDIAN
+    loss += max(min_loss - loss, 0) * max(1 - push_count * (1 - settings.tracking.smoothing), 0)
+    tolerance = _LOSS_TOLERANCE * settings.loss_scale * compute_positive_rate(context) / rate_factor
+    if 0 < loss < (min_loss + tolerance if min_loss and not is_early else MAX_MEDIAN):
         length = math.sqrt(sum_squares(_decode_gradient(calibration, get_fold_layout(context))))
-        min_loss = min(min_loss or math.inf, medians.loss)
-        max_unit = _UNIT_MARGIN * length / estimate_predicted_rate(context)
+        unit = _UNIT_MARGIN * length / estimate_predicted_rate(context)
+        # The bits of a power depend on the C library.
+        max_ratio = math.prod([max(min_loss / loss, 1.0)] * _LOSS_EXPONENT)
+        max_ratio *= 1 + _compute_interval(position, context) / _UNIT_GROWTH_ROUNDS
+        # Half of a fall counts, because that of a sampling error would take long to reverse.
+        max_unit = min(max(unit, math.sqrt(unit * max_unit)), max_ratio * max_unit or math.inf)
+        min_loss = loss if is_early else min(min_loss or math.inf, loss)
     trend = min(max(calibration.rate_factor / previous.rate_factor, 1.0), MAX_RATE_TREND)
     return msgspec.structs.replace(
-        calibration, min_loss=min_loss, max_unit=max_unit, rate_trend=trend
+        calibration, min_loss=min_loss, max_unit=max_unit, rate_trend=1.0 if is_early else trend
     )
 
 

@@ -52,10 +52,9 @@ from gradmesh.protocol.wire.pushes import Average, Push
 from gradmesh.protocol.wire.vectors import Vector
 
 # As `PARALLEL_FACTOR`, but across the zero-label gradient. A shard's frauds differ from the job's.
+# After `EARLY_ROUND_COUNT` rounds, only an unusual `gradient_scale` multiplies it.
+# journal/hotspot-allowance.md
 _ORTHOGONAL_FACTOR = 0.9
-# After `EARLY_ROUND_COUNT` rounds, the latter factor is lower, and only an unusual
-# `gradient_scale` multiplies it. journal/hotspot-allowance.md
-_TRAINED_ORTHOGONAL_FACTOR = 0.8
 # A shard with the job's label rate can have other frauds than the job, or a hotspot's features.
 # So every shard counts as deviating by this fraction of that rate.
 _MIN_DEVIATION = 0.5
@@ -115,7 +114,8 @@ class _Measurements(NamedTuple):
         growths: Each input's negated dot product with the model.
         lengths: The Euclidean norm of each input's push alone.
         unit: The norm of the gradient that a label deviation of 1 causes.
-        deviation_unit: The same, within `Calibration.max_unit`.
+        deviation_unit: The same, within `Calibration.max_unit`. It is for the directions across
+            that gradient, in which the others' labels do not balance a push.
         euclidean_unit: The Euclidean norm of that gradient's fold.
         median_energies: Those of a worker in each band.
     """
@@ -253,7 +253,7 @@ def _split_norms(measured: _Measurements, expected: Expectations) -> tuple[Doubl
     """Return the label deviation in each input's direction, and the length that exceeds it."""
     parallel = measured.parallel
     deviations = (parallel < 0) * expected.surpluses + (parallel > 0) * expected.deficits
-    excesses = np.abs(parallel) - PARALLEL_FACTOR * measured.deviation_unit * deviations
+    excesses = np.abs(parallel) - PARALLEL_FACTOR * measured.unit * deviations
     return deviations, _add_squares(measured.orthogonal, np.maximum(excesses, 0))
 
 
@@ -297,16 +297,14 @@ def _score_norms(
     else:
         excesses = np.square(expected.spreads) - np.square(MAX_COMMON_SCALE * unscaled)
         trained = np.sqrt(np.maximum(excesses, np.square(unscaled)))
-        spreads = np.minimum(
-            spreads, _TRAINED_ORTHOGONAL_FACTOR * trained * expected.capped_fractions
-        )
+        spreads = np.minimum(spreads, _ORTHOGONAL_FACTOR * trained * expected.capped_fractions)
     scales = expected.scales / max(1.0, expected.scales.min() / MAX_COMMON_SCALE)
     floors = _MIN_DEVIATION * rate * scales * np.sqrt(expected.weights)
-    floors, unit = floors * measured.unit, measured.deviation_unit
+    floors = floors * measured.unit
     # Shifted features lengthen a deviation along the zero-label gradient too.
     deviations = deviations * np.maximum(PARALLEL_FACTOR, spreads / (unscaled + _TINY))
-    parallel = np.maximum(unit * deviations, _PARALLEL_FLOOR_FACTOR * floors)
-    orthogonal = np.maximum(unit * spreads, _ORTHOGONAL_FACTOR * floors)
+    parallel = np.maximum(measured.unit * deviations, _PARALLEL_FLOOR_FACTOR * floors)
+    orthogonal = np.maximum(measured.deviation_unit * spreads, _ORTHOGONAL_FACTOR * floors)
     return _add_squares(
         measured.parallel / _add_squares(radii, parallel),
         measured.orthogonal / _add_squares(radii, orthogonal),

@@ -133,7 +133,9 @@ def compute_total(pushes: Sequence[Push], context: RoundContext) -> RoundTotal:
     if vector and vector.calibration:
         weight = math.fsum(push.weights.values())
         calibration = remove_sampling_error(vector.calibration, weight, context)
-        vector = replace(vector, calibration=limit_label_unit(calibration, push.medians, context))
+        push_count = max((average.push_count for average in result.averages.values()), default=1)
+        calibration = limit_label_unit(calibration, push.medians, push_count, context)
+        vector = replace(vector, calibration=calibration)
     summary, checksums = b"", []
     if context.roster.is_defended:
         position = (
