@@ -24,5 +24,6 @@ The tests are in `tests/client/test_present_shards.py`.
 ## An appended file was refused
 
 That comparison refused a file that had grown since the update, if its worker had been stopped or restored meanwhile. An independent test of the operator's tools found it.
-Accepting every file whose sampled bytes match would again accept one whose labels were corrected in the middle. So the worker compares the rows of a temporary copy that is cut to the signed size.
-That needs the file's size on the state directory's disk, once. The test is `test_an_appended_file_is_accepted_after_an_update_if_it_begins_with_the_signed_rows`.
+I compared the rows of a copy that was cut to the signed size. Within 15 minutes, the test of that fix showed a silent wrong result: an update that withdraws a file's last rows leaves the worker with exactly the same bytes, and it trained on them.
+The size at the worker's previous start does not separate the two, because the withdrawn rows can be later ones. A file has no signed ID, and an equal path can be on another machine.
+The refusal is the smaller harm, so I undid the change. The tests are `test_the_old_file_is_refused_after_an_update_has_withdrawn_its_last_rows`, and an expected failure beside it.

@@ -207,37 +207,36 @@ def test_a_deployed_worker_opens_its_updated_shard_or_exits(workspace):
 def start_with_shard(path):
     """Check the shard as worker 0 does at its start."""
     kit = load_kit(KITS)
-    arguments = kit.manifest, kit.manifest.job.data, Path(path), kit.get_signed_shards()[0], Path()
+    row_digest = kit.get_signed_shards()[0].row_digest
+    arguments = kit.manifest, kit.manifest.job.data, Path(path), row_digest
     return check_shard(0, path, has_signed_rows=lambda: has_row_digest(*arguments))
 
 
-@pytest.mark.parametrize("is_corrected", [False, True])
-def test_an_appended_file_is_accepted_after_an_update_if_it_begins_with_the_signed_rows(
-    workspace, is_corrected
-):
-    def append_rows():
-        path.write_text(path.read_text() + rows)
-
+@pytest.fixture
+def started_file(workspace):
     create_directory_job(workspace, create_site(workspace, 3))
     gradmesh.provision_job("job.toml", "kits")
-    workspace.write_unit_shard(path := Path("own.csv"), 3, COLUMN_COUNT, 10_000)
-    rows = path.read_text().partition("\n")[2]
-    update_member(KITS, 0, data_path=path)
-    start_with_shard(path)
-    append_rows()
-    lines = path.read_text().splitlines(keepends=True)
-    if is_corrected:
-        # No sampled byte changes.
-        lines[10_000] = lines[10_000].replace(",1\n", ",0\n")
-    Path("signed.csv").write_text("".join(lines))
-    update_member(KITS, 0, data_path=Path("signed.csv"))
-    append_rows()
+    workspace.write_unit_shard("own.csv", 3, COLUMN_COUNT, 100)
+    update_member(KITS, 0, data_path=Path("own.csv"))
+    start_with_shard("own.csv")
 
-    if is_corrected:
-        with pytest.raises(gradmesh.InputError, match="`members update` has signed"):
-            start_with_shard(path)
-    else:
-        assert start_with_shard(path) == []
+
+@pytest.mark.usefixtures("started_file")
+def test_the_old_file_is_refused_after_an_update_has_withdrawn_its_last_rows(workspace):
+    workspace.write_unit_shard("own.csv", 3, COLUMN_COUNT, 300)
+    workspace.write_unit_shard("signed.csv", 3, COLUMN_COUNT, 200)
+    update_member(KITS, 0, data_path=Path("signed.csv"))
+    with pytest.raises(gradmesh.InputError, match="`members update` has signed"):
+        start_with_shard("own.csv")
+
+
+@pytest.mark.xfail(strict=True, raises=gradmesh.InputError, reason="those rows may be withdrawn")
+@pytest.mark.usefixtures("started_file")
+def test_a_file_may_grow_between_an_update_and_the_next_start(workspace):
+    workspace.write_unit_shard("own.csv", 3, COLUMN_COUNT, 200)
+    update_member(KITS, 0, data_path=Path("own.csv"))
+    workspace.write_unit_shard("own.csv", 3, COLUMN_COUNT, 300)
+    assert start_with_shard("own.csv") == []
 
 
 @pytest.fixture

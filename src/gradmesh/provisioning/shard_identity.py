@@ -5,9 +5,8 @@ journal/shard-identity.md compares the alternatives.
 
 import logging
 import os
-import shutil
 from collections.abc import Callable, Iterator, Mapping, Sequence
-from contextlib import contextmanager, suppress
+from contextlib import suppress
 from pathlib import Path
 
 import msgspec
@@ -34,8 +33,8 @@ from gradmesh.data.shard_id import (
 )
 from gradmesh.data.shards import list_data_files
 from gradmesh.data.statistics import ShardStatistics, compute_statistics
-from gradmesh.errors import InputError, translate_os_errors
-from gradmesh.paths import is_directory, read_file
+from gradmesh.errors import InputError
+from gradmesh.paths import read_file
 from gradmesh.provisioning.kit import SignedShard
 from gradmesh.provisioning.manifest import Manifest
 from gradmesh.provisioning.statistics_file import omit_private_values
@@ -190,37 +189,16 @@ def compute_shard_statistics(manifest: Manifest, config: DataConfig, path: Path)
     return compute_statistics(path, config, allows_merged_keys=True, column_names=names)
 
 
-def has_row_digest(
-    manifest: Manifest, config: DataConfig, path: Path, signed: SignedShard, state_directory: Path
-) -> bool:
+def has_row_digest(manifest: Manifest, config: DataConfig, path: Path, row_digest: str) -> bool:
     """`gradmesh statistics` has the job file's window, and omits the values of a tiny shard."""
-    with _omit_appended_bytes(path, signed.fingerprint, state_directory) as signed_path:
-        for item in [config] if config == manifest.job.data else [config, manifest.job.data]:
-            with suppress(InputError):
-                shard = compute_shard_statistics(manifest, item, signed_path)
-                if signed.row_digest in map(
-                    compute_row_digest, (shard, omit_private_values(shard))
-                ):
-                    return True
+    for item in [config] if config == manifest.job.data else [config, manifest.job.data]:
+        with suppress(InputError):
+            shard = compute_shard_statistics(manifest, item, path)
+            if row_digest == compute_row_digest(shard) or row_digest == compute_row_digest(
+                omit_private_values(shard)
+            ):
+                return True
     return False
-
-
-@contextmanager
-def _omit_appended_bytes(
-    path: Path, fingerprint: ShardFingerprint, state_directory: Path
-) -> Iterator[Path]:
-    """Yield `path`, or a copy without the bytes that were appended since `fingerprint`."""
-    if len(fingerprint) != 1 or is_directory(path) or path.stat().st_size <= fingerprint[0].size:
-        yield path
-        return
-    copy_path = state_directory / f"signed-rows{''.join(path.suffixes)}"
-    try:
-        with translate_os_errors(copy_path), path.open("rb") as file, copy_path.open("wb") as copy:
-            shutil.copyfileobj(file, copy)
-            copy.truncate(fingerprint[0].size)
-        yield copy_path
-    finally:
-        copy_path.unlink(missing_ok=True)
 
 
 def is_same_shard(path: Path, shard: SignedShard, state_directory: Path) -> bool:

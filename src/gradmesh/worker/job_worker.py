@@ -113,7 +113,7 @@ def run_worker(
                 a.action == "update" and a.member.index == index for a in membership.amendments
             ),
             has_signed_rows=partial(
-                has_row_digest, manifest, config, data_path, signed_shard, state_directory
+                has_row_digest, manifest, config, data_path, signed_shard.row_digest
             ),
         )
         role_row_count = find_role_row_count(logged_kit, index)
