@@ -256,3 +256,24 @@ def test_workers_with_similar_label_rates_get_no_weight_factor_for_others():
     log = JobLog(30, label_rates=np.linspace(0.018, 0.022, 30).tolist())
     run_under_churn(log, {})
     assert (compute_factors(log)[:, :20] == 1).all()
+
+
+@pytest.mark.parametrize("absent_count", [3, 6, 9])
+@pytest.mark.parametrize(("delay", "repeat_count"), [(2, 1), (4, 1), (2, 3)])
+@pytest.mark.parametrize("is_continuous", [False, True])
+def test_a_late_workers_repayment_ends_with_its_share(
+    is_continuous, delay, repeat_count, absent_count
+):
+    """Each total of worker 5 has an earlier plan's factor, and is in `repeat_count` steps."""
+    log, factors = create_continuous_log(20) if is_continuous else JobLog(20, 150), [1.0] * delay
+    fields = {"rate": 1.0} if is_continuous else {}
+    log.append_rounds(12, **fields)
+    log.append_rounds(absent_count, [5], has_expired_rows=True, **fields)
+    for step in range(70):
+        factors.append(log.plan.weight_factors.get(5, 1.0))
+        factor = factors[step - step % repeat_count]
+        log.append_round(weight_factors={5: factor} if factor != 1 else {}, **fields)
+    assert set(factors[-20:]) == {1}
+    debt_fraction = log.ledger.model.accounts["debt"][5] / log.ledger.model.share
+    assert log.compute_shares()[5] == pytest.approx(1 - debt_fraction, abs=1e-4)
+    assert abs(debt_fraction) < (0.02 if is_continuous else 0.005)

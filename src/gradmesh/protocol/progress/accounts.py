@@ -7,7 +7,7 @@ each step discounted by that model's memory. A deviation is negative after too m
 """
 
 import math
-from collections.abc import Container
+from collections.abc import Mapping
 from typing import TypeVar
 
 import numpy as np
@@ -53,6 +53,8 @@ ACCOUNT_TYPE = np.dtype(
         ("last_round", "<i8"),  # The round after its latest step, or 0.
         ("absent_count", "<i8"),  # The steps since then.
         ("debt", "<f8"),  # In the unit of `ModelProgress.share`.
+        ("planned_count", "<i8"),  # The steps in which a total may still have a planned factor.
+        ("delay_count", "<i8"),  # The steps since its last absence with another factor than that.
         ("debt_error", "<f8"),  # A bound on the error of a converted debt of a continuous job.
         ("missed_count", "<i8"),  # The steps that it has missed.
         ("missed_rate", "<f8"),  # The sum of their rates, and of extensions before it was expected.
@@ -206,9 +208,9 @@ def record_step(
     round_sum: RoundSum,
     next_round: int,
     settings: ProtocolSettings,
-    planned_indexes: Container[int],
+    planned_factors: Mapping[int, float],
 ) -> ModelProgress:
-    """`planned_indexes` are the workers to which the round's plan has given a weight factor."""
+    """`planned_factors` are the weight factors of the round's plan."""
     accounts, (is_contributing, is_absent, step_counts) = model.copy_accounts(), participation
     rate, factor = round_sum.rate, compute_factor(settings, model.position)
     is_scheduled = model.position == model.max_position
@@ -219,7 +221,8 @@ def record_step(
     accounts["last_round"][is_contributing] = next_round
     accounts["absent_count"] = (accounts["absent_count"] + 1) * is_absent
     share = rate / round_sum.weight
-    factors, clip_factors = _record_factors(accounts, round_sum, planned_indexes, settings)
+    _record_plan(accounts, participation, round_sum, planned_factors, settings)
+    factors, clip_factors = _record_factors(accounts, round_sum, settings)
     deviations, memory_shares = model.get_deviations()
     decays = np.maximum(1 - factor * model.compute_memory_speeds(), 0)
     if factors or is_absent.any() or deviations.any():
@@ -295,11 +298,27 @@ def _record_rows(
     deficits *= np.abs(deficits) > 1e-9
 
 
-def _record_factors(
+def _record_plan(
     accounts: Table,
+    participation: Participation,
     round_sum: RoundSum,
-    planned_indexes: Container[int],
+    planned_factors: Mapping[int, float],
     settings: ProtocolSettings,
+) -> None:
+    """A total has the factor of the plan at the start of its gradient, which can be steps ago."""
+    max_delay, factors = (
+        settings.max_total_age + settings.tracking.overlap,
+        round_sum.weight_factors,
+    )
+    accounts["planned_count"] -= accounts["planned_count"] > 0
+    accounts["planned_count"][list(planned_factors)] = 1 + max_delay
+    delayed = [i for i, factor in planned_factors.items() if factors.get(i, 1.0) != factor]
+    accounts["delay_count"][delayed] = (accounts["delay_count"][delayed] + 1).clip(max=max_delay)
+    accounts["delay_count"] *= participation.is_contributing
+
+
+def _record_factors(
+    accounts: Table, round_sum: RoundSum, settings: ProtocolSettings
 ) -> tuple[dict[int, float], dict[int, float]]:
     """Return the weight factors that count, and the clip's. A clip removes a surplus first.
 
@@ -311,7 +330,7 @@ def _record_factors(
     for index, factor in round_sum.weight_factors.items():
         if factor < 1:
             factors[index] = factor
-        elif index in planned_indexes or accounts["debt"][index] > 0:
+        elif accounts["planned_count"][index] or accounts["debt"][index] > 0:
             clip_factors[index] = factor * clip_factors.get(index, 1.0)
             surplus = max(0.0, clip_factors[index] - 1)
             lost_surplus = max(0.0, factor - 1 - surplus / _MIN_RETAINED_SURPLUS)

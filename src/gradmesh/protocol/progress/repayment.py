@@ -68,7 +68,7 @@ class RepaymentPlanner:
             return {}
         unit_counts = -self._compute_negative_debts() // (_SURPLUS_UNIT * step_share)
         indexes = np.flatnonzero(unit_counts)
-        factors = (1 - _SURPLUS_UNIT * unit_counts[indexes]).clip(MIN_WEIGHT_FACTOR)
+        factors = (1 - unit_counts[indexes] * self._compute_units(indexes)).clip(MIN_WEIGHT_FACTOR)
         return dict(zip(indexes.tolist(), factors.tolist(), strict=True))
 
     def plan_factors(self) -> dict[int, float]:
@@ -84,7 +84,7 @@ class RepaymentPlanner:
             indexes = indexes[lack_counts > self._count_settling_steps(indexes, -WEIGHT_TOLERANCE)]
         if not len(indexes):
             return {}
-        surpluses = _SURPLUS_UNIT * (debts[indexes] // (_SURPLUS_UNIT * step_share))
+        surpluses = self._compute_units(indexes) * (debts[indexes] // (_SURPLUS_UNIT * step_share))
         surpluses = surpluses.clip(max=_MAX_SURPLUS)
         options = np.array([[step_share], [0.0]]) * surpluses
         factor_sum = sum_remaining_factors(settings, model.position)
@@ -120,6 +120,13 @@ class RepaymentPlanner:
                 break
             indexes, options, speeds = indexes[is_open], options[:, is_open], speeds[is_open]
         return repaid_shares, deviations
+
+    def _compute_units(self, indexes: NDArray[np.intp]) -> NDArray[np.float64]:
+        """A late worker's earlier factors are still to be applied, so the full ones oscillate."""
+        units: NDArray[np.float64] = _SURPLUS_UNIT / (
+            1 + self._model.accounts["delay_count"][indexes]
+        )
+        return units
 
     def _count_settling_steps(self, indexes: NDArray[np.intp], limit: float) -> NDArray[np.float64]:
         """Return the complete steps until no relative deviation is beyond `limit`, from 0."""
