@@ -26,6 +26,6 @@ So `test_push_pull.py` no longer requires that the first discarded step of such 
 
 ## What stays inexact
 
-A job of 20 or more workers is not reproducible anyway, and keeps its full overlap. Seed 9340161, with 36 workers and only lost messages, still fails. Its fault-free model is 100% off too, and I did not trace it.
+A job of 20 or more workers is not reproducible anyway, and keeps its full overlap. Seed 9340161, with 36 workers and only lost messages, still fails. Its 45 steps of Adam end while the model swings through 0, at 0.5% of the optimum with and without the losses. The weights span -0.4% to 2.1% of the optimum, against -0.5% to 1.7%, and the check divides that by their mean. It is stored as an expected failure.
 
 **Test.** `test_a_restore_gives_the_fault_free_model` in `tests/protocol/test_overlap.py`, and the stored cases 9720053, 9803033 and 9820264.

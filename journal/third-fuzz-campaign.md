@@ -18,8 +18,8 @@ Each batch ran on a fixed copy of the code. A seed that exceeded its CPU time wa
 
 | Seed | Symptom | State |
 |---|---|---|
-| 9800061, `--steering` | No entry for 15 s | **Open.** A worker's only finished gradient had hung for 20 s, so its next one may take eight times that. An expected failure shows it |
-| 9800210, `--recovery` | It names a returned worker | **Open.** That worker missed all 120 steps, and removals prevented the restore. Only the first 40 steps of a pass repay |
+| 9800061, `--steering` | No entry for 15 s | [Fixed](second-hung-gradient.md). A worker's only finished gradient had hung for 20 s, so its next one could take eight times that |
+| 9800210, `--recovery` | It names a returned worker | **Open,** and stored. That worker missed all 120 steps, and removals prevented the restore. Only the first 40 steps of a pass repay |
 | 9801072, `--steering` | No entry for 60 s, also at a second hang | It passes on `2a12f1f5`. I did not establish why |
 | 9803033, 9820264 | Unnamed wrong weights | Regressions of the [exact restore with overlap](restore-with-overlap.md). Fixed and stored |
 | 9820461, `--steering` | A worker has other bits than its log | The check was wrong. That worker was removed during an extension, and exited with the first result. Its final model is now skipped |

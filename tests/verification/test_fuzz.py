@@ -19,6 +19,8 @@ from tests.verification.stored_cases import check_stored_case, list_case_names
 
 OPEN_CASES = {
     "recovery-9600194": "a short job that cannot restore names returned workers",
+    "recovery-9800210": "a short job that cannot restore names a worker that missed all steps",
+    "9340161": "late totals shift a model that still oscillates, and ends near 0",
 }
 
 
