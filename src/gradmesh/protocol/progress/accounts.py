@@ -186,7 +186,10 @@ def find_decay_position(ratio: float, recent_ratio: float, settings: ProtocolSet
     return max(0, min(position, settings.rounds - step_count))
 
 
-def amend_accounts(model: ModelProgress, amendment: Amendment, row_count: int) -> ModelProgress:
+def amend_accounts(
+    model: ModelProgress, amendment: Amendment, row_count: int, weight_ratios: Mapping[int, float]
+) -> ModelProgress:
+    """Shares are those of a weight of 1, so a worker's earlier ones change with `weight_ratios`."""
     accounts, index = model.copy_accounts(row_count), amendment.member.index
     if amendment.action == "add" and amendment.predecessor_index is not None:
         accounts[index] = accounts[amendment.predecessor_index]
@@ -194,6 +197,12 @@ def amend_accounts(model: ModelProgress, amendment: Amendment, row_count: int) -
     elif amendment.action == "add":
         accounts["initial_deficit"][index] = model.step_count > 0
         _exclude_steps(accounts, index, model)
+    for index, ratio in weight_ratios.items():
+        for name in ("debt", "debt_error", "deviations"):
+            accounts[name][index] *= ratio
+        accounts["initial_share"][index] += (1 - ratio) * (
+            model.share - accounts["initial_share"][index]
+        )
     return replace(model, account_bytes=accounts.tobytes())
 
 

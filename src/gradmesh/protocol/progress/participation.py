@@ -67,6 +67,17 @@ def _record_rate(workers: Table, member: Member) -> None:
     workers["positive_rate"][member.index] = member.positive_rate or 0.0
 
 
+def compute_weight_ratios(
+    workers: Table, amendment: Amendment, membership: Membership
+) -> dict[int, float]:
+    """Divide each shard's weight in `workers` by the one that `amendment` gives it."""
+    former_weights, weights = workers["objective_weight"].tolist(), amendment.objective_weights
+    if amendment.action == "add" and (predecessor := amendment.predecessor_index) is not None:
+        weight = membership.get_initial_weight(index := amendment.member.index)
+        return {index: former_weights[predecessor] / weight} if weight else {}
+    return {index: former_weights[index] / weight for index, weight in weights.items()}
+
+
 def amend_workers(workers: Table, amendment: Amendment, membership: Membership) -> None:
     """An added worker is expected from its first total on, unless it takes over a shard."""
     index = amendment.member.index

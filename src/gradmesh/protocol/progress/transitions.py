@@ -81,13 +81,14 @@ class _TransitionBuilder:
         ledger, row_count = self._ledger, max(len(self._workers), amendment.member.index + 1)
         ledger.membership_version, self._has_new_snapshots = amendment.version, True
         self._workers = copy_table(self._workers.tobytes(), WORKER_TYPE, row_count)
+        ratios = participation.compute_weight_ratios(self._workers, amendment, membership)
         participation.amend_workers(self._workers, amendment, membership)
         if amendment.action == "add" and not ledger.round:
             # The first step waits for it, as for the provisioned workers.
             ledger.required = encode_mask(pack_mask(self._workers["is_member"]))
-        ledger.model = amend_accounts(ledger.model, amendment, row_count)
+        ledger.model = amend_accounts(ledger.model, amendment, row_count, ratios)
         for index, item in self._snapshots.items():
-            model = amend_accounts(item.model, amendment, row_count)
+            model = amend_accounts(item.model, amendment, row_count, ratios)
             self._snapshots[index] = replace(item, model=model)
         if amendment.action in ("set", "finish"):
             self._change_settings(amendment)

@@ -21,7 +21,11 @@ from gradmesh.protocol.progress.needs import (
     compute_shortfalls,
     has_all_members,
 )
-from gradmesh.protocol.progress.participation import WORKER_TYPE, amend_workers
+from gradmesh.protocol.progress.participation import (
+    WORKER_TYPE,
+    amend_workers,
+    compute_weight_ratios,
+)
 from gradmesh.protocol.progress.tables import Flags, Table, copy_table
 from gradmesh.protocol.wire.status import LIMITED_WEIGHT, MemberStatus
 
@@ -139,6 +143,7 @@ def _apply_later_amendments(ledger: Ledger, membership: Membership) -> tuple[Mod
     model = ledger.model
     workers = copy_table(ledger.worker_bytes, WORKER_TYPE, membership.index_count)
     for amendment in membership.amendments[ledger.membership_version :]:
+        ratios = compute_weight_ratios(workers, amendment, membership)
         amend_workers(workers, amendment, membership)
-        model = amend_accounts(model, amendment, len(workers))
+        model = amend_accounts(model, amendment, len(workers), ratios)
     return model, workers
