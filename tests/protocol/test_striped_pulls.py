@@ -74,7 +74,7 @@ def test_no_worker_of_a_large_site_sends_many_copies():
     )
     run_to_position(simulator, 3)
     records, first_index = record_messages(simulator), get_head_index(simulator)
-    run_to_position(simulator, 8)
+    run_to_position(simulator, first_index + 5)
     # Stripes overtake their entry, so the first and the last recorded round are incomplete.
     indexes = range(first_index + 1, first_index + 4)
     stripe_count = len(find_newest_node(simulator).state.header.stripe_digests) * len(indexes)
