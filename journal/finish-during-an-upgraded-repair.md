@@ -9,6 +9,7 @@
 **Fix.** The conversion derives it. For 0.5.0 it is the log's first round. For 0.6.0 it is the end of the undone absence, or the latest discarded checkpoint.
 My first rule added the discarded steps to the restored checkpoint. That one is often no longer retained, and a real job was 84 steps short.
 
-**Limits.** These are lower bounds. A job in which the operator has restored a checkpoint under 0.6.0 gets none, because its ledger does not tell which restore was the last.
+**Limits.** These are lower bounds. I first gave none to a job in which the operator had ever restored a checkpoint, and a second independent test ended such a job at 486 of 1,937.
+It now has the end of the undone absence. If the operator's restore came just after that repair, `finish` can count from there too, which only adds steps.
 
 **Tests.** `test_a_finish_keeps_the_steps_that_a_repair_of_the_release_repeats`, and `test_a_finish_keeps_the_steps_that_an_imported_rollback_repeats`.

@@ -11,4 +11,7 @@ If no member has reported the new window, the command fails, because the signed 
 
 The amendment version in a report would not do: a worker applies a window at its next gradient, and a fixed shard keeps its sampler.
 
+A second independent test found that this left an updated worker without any count: its signed one had the former window, and its report had files from before the update. An added shard got 0.395 instead of 0.139.
+A report in a window that was set after the update now counts.
+
 **Test.** `test_row_weighting_compares_only_counts_of_the_present_window`.

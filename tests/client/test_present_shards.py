@@ -20,7 +20,7 @@ from gradmesh.client.worker_reports import collect_reports
 from gradmesh.data.shard_fingerprint import FileDigest, compute_shard_fingerprint
 from gradmesh.data.shard_id import ShardLocation
 from gradmesh.data.shards import list_data_files
-from gradmesh.monitoring.quality import WorkerReport
+from gradmesh.monitoring.quality import FileSample, WorkerReport
 from gradmesh.protocol import sign_statement
 from gradmesh.provisioning.kit import Kit, SignedShard, load_kit
 from gradmesh.provisioning.shard_identity import has_row_digest
@@ -296,7 +296,10 @@ def test_reports_tell_shards_with_one_url_apart(workspace, monkeypatch):
 
 
 def test_row_weighting_compares_only_counts_of_the_present_window(workspace, monkeypatch):
-    """Each shard has 10 rows a day for 20 days. Worker 0 still reports the former window."""
+    """Each shard has 10 rows a day for 20 days. Worker 0 still reports the former window.
+
+    Workers 1 and 2 have been updated, and their files have not changed since.
+    """
     times = [f"2026-01-{day:02} 00:00:00" for day in range(1, 21) for _ in range(10)]
     for index in range(4):
         rows = "".join(f"{time},{index + row / 1000},{row % 2}\n" for row, time in enumerate(times))
@@ -306,6 +309,8 @@ def test_row_weighting_compares_only_counts_of_the_present_window(workspace, mon
     job = '[data]\nshards = "shards/*"\nweighting = "rows"\ntime_column = "t"\nwindow = "30d"\n'
     workspace.write_file("job.toml", job + create_site(workspace, 3))
     gradmesh.provision_job("job.toml", "kits")
+    for index in (1, 2):
+        update_member(KITS, index, data_path=Path(f"shards/{index}.csv"))
     shutil.rmtree("shards")
     gradmesh.write_statistics("job.toml", "new/3.csv", "former.json")
     change_settings(KITS, {"data.window": "36h"})
@@ -316,7 +321,8 @@ def test_row_weighting_compares_only_counts_of_the_present_window(workspace, mon
 
     with pytest.raises(gradmesh.InputError, match="no member has reported its rows in the present"):
         add_member(KITS, statistics_path=Path("present.json"))
-    reports |= {i: WorkerReport(i, 1, row_count=20, window=(0.0, 36 * 3600.0)) for i in (1, 2)}
+    fields = {"row_count": 20, "files": FileSample(0, ()), "window": (0.0, 36 * 3600.0)}
+    reports |= {index: WorkerReport(index, 1, **fields) for index in (1, 2)}
     with pytest.raises(gradmesh.InputError, match="not counted with the job's"):
         add_member(KITS, statistics_path=Path("former.json"))
     add_member(KITS, statistics_path=Path("present.json"))

@@ -166,21 +166,29 @@ def create_imported_log(earlier_step_count, **fields):
     return log
 
 
-@pytest.mark.parametrize("repeated_count", [5, 300])
-@pytest.mark.parametrize("is_restored", [False, True])
-def test_a_finish_keeps_the_steps_that_a_repair_of_the_release_repeats(repeated_count, is_restored):
+@pytest.mark.parametrize(
+    ("repeated_count", "restore_time", "expected"),
+    [(5, None, 840), (300, None, 840), (5, "before", 840), (300, "before", 840), (300, "after", 0)],
+)
+def test_a_finish_keeps_the_steps_that_a_repair_of_the_release_repeats(
+    repeated_count, restore_time, expected
+):
+    """The operator's own restore at `restore_time` discards its steps for good."""
     log = JobLog(4, 2000, decay_rounds=50)
     with use_earlier_rules(log):
+        if restore_time == "before":
+            log.append_rounds(160)
+            log.append_amendment("restore", checkpoint_index=0)
         log.append_rounds(100)
         log.append_rounds(740, [1])
         while log.plan.position >= 840:
             log.append_round()
         log.append_rounds(repeated_count)
-        if is_restored:
+        if restore_time == "after":
             log.append_amendment("restore", checkpoint_index=0)
     log.append_amendment("finish")
     assert not log.finish_job().missing_workers
-    assert log.plan.position == (0 if is_restored else 840) + 50
+    assert log.plan.position == expected + 50
 
 
 @pytest.mark.parametrize("earlier_step_count", [0, 200])

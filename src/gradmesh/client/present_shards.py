@@ -75,7 +75,9 @@ def describe_present_shards(cluster: Cluster, indexes: Collection[int]) -> dict[
         row_count = report.row_count if report.window == window_ages else None
         shards[index] = PresentShard(_get_fingerprint(report), row_count, path)
         if index in outdated_indexes:
-            shards[index] = PresentShard((), None if path else signed_counts.get(index), path)
+            # A count in a window that was set after the update is newer than the report's files.
+            row_count = None if path else signed_counts.get(index, row_count)
+            shards[index] = PresentShard((), row_count, path)
     return shards
 
 

@@ -52,12 +52,13 @@ def _list_earlier_rates(ledger: Version4Ledger) -> tuple[EarlierRate, ...]:
     # The first round of an imported log is the highest position of its earlier release.
     first_round = ledger.round - int(ledger.workers["total_count"].max())
     ends = [(first_round, first_round)]
+    if ledger.repair_rounds:
+        ends += _list_discarded_absences(ledger)
     # In any other log, the rest of `extension_rounds` is from the operator's restores.
     if ledger.repair_rounds and (
         ledger.extension_rounds == ledger.repair_rounds or snapshots[0].index
     ):
         ends += [(s.model.step_count, s.model.max_position) for s in snapshots if s.is_discarded]
-        ends += _list_discarded_absences(ledger)
     overrides = {key: value for key, value in ledger.overrides.items() if key == RATE_KEY}
     step_count, max_position = max(ends)
     is_pending = model.step_count < step_count and model.max_position < max_position
@@ -74,7 +75,8 @@ def _list_discarded_absences(ledger: Version4Ledger) -> list[tuple[int, int]]:
         return []
     has_no_absence = ancestors[-1].accounts["missed_count"] == ledger.model.accounts["missed_count"]
     count = int((ledger.workers["missed_round"] * has_no_absence).max()) - earlier[-1].round
-    return [(earlier[-1].model.step_count + count, earlier[-1].model.max_position + count)]
+    model = earlier[-1].model
+    return [(model.step_count + count, model.max_position + count)] if count >= 0 else []
 
 
 def _count_imported_debts(model: accounts.ModelProgress) -> int:
