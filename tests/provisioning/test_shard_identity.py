@@ -124,7 +124,7 @@ def test_state_directory_identifies_the_shard_of_a_kit_without_fingerprints():
 def test_damaged_record_is_replaced():
     check_shard(1, "shards/1")
     Path("state/1/shard-identity.json").write_bytes(b"\0" * 9)
-    assert check_shard(1, "shards/1") == []
+    assert check_shard(1, "shards/1") == ["damaged_record"]
 
 
 def test_same_rows_in_another_format_and_order_are_rejected():
