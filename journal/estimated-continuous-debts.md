@@ -10,6 +10,8 @@
 That is exact for two workers, for one outage and for absences that do not overlap. Otherwise the conversion bounds the error, also from the range of the signed rates and of the members' weight.
 The bound adds to the worker's shortfall, until the job's growth or `data.window` has removed it. Cancelled debts are repaid too.
 
+An absence is forgiven if it is under 2% of the training since. I first counted rounds for that, also discarded ones and those at a twentieth of the rate. A second independent test then had 0.94 and 0.86 of an unnamed worker.
+
 The bound assumes that a worker's missed steps had at most twice the mean number of absentees. Without that, steady churn allows half of the job to have been absent together, and would name every worker.
 
 ## Numbers

@@ -240,6 +240,16 @@ def test_a_continuous_job_repays_an_absence_from_before_the_upgrade(periods, is_
     assert max(compute_max_deviation(log, index) for index in (1, 2, 3)) < 0.025
 
 
+@pytest.mark.parametrize(("rate", "is_restored"), [(0.05, False), (1, True)])
+def test_slow_or_discarded_steps_cancel_no_absence_at_the_upgrade(rate, is_restored):
+    log = create_upgraded_log(5, [(20, [], 1), (20, [2], 1), (60, [], 1), (1300, [], rate)])
+    if is_restored:
+        log.append_amendment("restore", checkpoint_index=log.plan.checkpoints[1].index)
+    log.append_rounds(10, rate=rate)
+    assert log.compute_shares()[2] < 0.98
+    assert log.summarize_weights().missing_workers == (2,)
+
+
 @pytest.mark.parametrize(("absent_count", "window"), [(5, None), (200, "5m")])
 def test_an_upgrade_repays_no_absence_that_the_model_cannot_lack(absent_count, window):
     log = create_upgraded_log(5, [(50, [], 1), (absent_count, [2], 1), (600, [], 1)], window)

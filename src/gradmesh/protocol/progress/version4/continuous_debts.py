@@ -41,10 +41,8 @@ def convert_continuous_debts(
     missed_counts = table["missed_count"]
     is_expected = workers["is_member"] & workers["is_expected"]
     weight = sum_weights(workers, is_expected) or 1.0
-    ages = ledger.round - workers["missed_round"]
-    is_owed = missed_counts > WEIGHT_TOLERANCE * ages
-    is_owed &= table["present_seconds"] < settings.apply_overrides(ledger.overrides).window_seconds
-    missed_rates = missed_counts * is_owed * model.scheduled_rate / model.step_count
+    mean_rate = model.scheduled_rate / model.step_count
+    missed_rates = missed_counts * mean_rate
     other_weights = np.where(weights < weight, weight - weights, weight)
     other_count = max(1, int(np.count_nonzero(is_expected)) - 1)
     lowest, debts, highest = (
@@ -52,8 +50,13 @@ def convert_continuous_debts(
         for counts in _count_other_absentees(ledger, missed_counts * is_expected, membership)
     )
     min_ratio, max_ratio = _bound_share_ratios(model, settings, membership)
-    table["debt"] = debts
-    table["debt_error"] = np.maximum(highest * max_ratio - debts, debts - lowest * min_ratio)
+    # A lower bound on the steps since the absence, without discarded ones, at the mean rate.
+    ages = (model.step_count - workers["missed_round"]).clip(0) * min_ratio
+    is_owed = highest * max_ratio > WEIGHT_TOLERANCE * ages * mean_rate / weight
+    is_owed &= table["present_seconds"] < settings.apply_overrides(ledger.overrides).window_seconds
+    errors = np.maximum(highest * max_ratio - debts, debts - lowest * min_ratio)
+    debts *= is_owed
+    table["debt"], table["debt_error"] = debts, errors * is_owed
     share = (model.scheduled_rate + math.fsum((debts * weights).tolist())) / weight
     mean_share = share / model.scheduled_rate
     model = replace(model, account_bytes=table.tobytes(), share=share, mean_share=mean_share)
