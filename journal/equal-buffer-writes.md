@@ -29,3 +29,13 @@ An independent test of this fix found two regressions, both with a counter of ra
 
 A counter whose first change is an agreement by chance can still be off by the changes of a few rounds.
 The same test found that the upgrade from 0.6.0 repeated a buffer's write, because that release had not recorded it. A restarted loop that reads `round` now discards its first body in that case too.
+
+## The last write to a buffer that takes the mean
+
+An independent test copied a weight into a buffer after each `step`, with the default of two minibatches in a round. That changes the buffer in round 0, so it takes the mean, and no step follows the last change. The export lacked it without a message.
+It now gives a warning, whose remedy is a frozen parameter. By reading, neither way to keep the write is safe, and I built none:
+
+- With digests in round 0, BatchNorm's equal counter would make every such module a writing one, whose replay needs its bodies.
+- Keeping the last change of such a buffer gives each worker its own final checkpoint after a forward pass in training mode. From 20 workers on, that ends the job as a dispute.
+
+Test: `test_the_last_write_to_an_averaged_buffer_is_reported`.

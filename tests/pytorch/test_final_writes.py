@@ -309,6 +309,36 @@ def test_the_last_write_of_a_loop_that_never_reads_is_finished_is_reported(
     assert model[0].item() == -5
 
 
+def run_buffer_loop(provision_kits, directory, has_clamp):
+    """With two minibatches in a round, the buffer changes in round 0, and so takes the mean."""
+    provision_kits(directory, 1, "rounds = 5\nlocal_steps = 2\n[network]\nlinger_seconds = 2")
+    model = nn.ParameterDict({"weight": torch.ones(1)})
+    model.register_buffer("target", torch.zeros(1))
+    paths = directory / "kits/worker-0", directory / "state"
+    with MeshOptimizer(model, torch.optim.SGD(model.parameters(), 1.0), *paths) as optimizer:
+        for _ in optimizer.iterate_batches(DataLoader(range(9))):
+            model.weight.backward()
+            optimizer.step()
+            if has_clamp:
+                model.weight.detach().clamp_(max=1)
+            model.target.copy_(model.weight.data)
+
+
+@pytest.mark.parametrize("has_clamp", [False, True])
+def test_the_last_write_to_an_averaged_buffer_is_reported(
+    provision_kits, tmp_path, caplog, has_clamp
+):
+    run_buffer_loop(provision_kits, tmp_path, has_clamp)
+    assert caplog.text.count("lacks the change of the buffers ['target']") == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no step averages that change")
+def test_the_last_write_to_an_averaged_buffer_is_exported(provision_kits, tmp_path):
+    run_buffer_loop(provision_kits, tmp_path, has_clamp=False)
+    gradmesh.export_model(tmp_path / "state", path := tmp_path / "model.safetensors")
+    assert load_file(path)["target"] == -4
+
+
 class FinalWriteProgram:
     """Clamps a weight after each step, and doubles `target` after the last one."""
 

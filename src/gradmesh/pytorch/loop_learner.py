@@ -165,6 +165,16 @@ class LoopLearner:
             return self._replica.has_new_values()
         return False
 
+    def report_changed_averages(self) -> None:
+        """Call it after the loop's last code. No step follows that could take their mean."""
+        with suppress(RuntimeError, TypeError):
+            if names := self._replica.list_changed_averages():
+                logging.getLogger(__name__).warning(
+                    "the job's final model lacks the change of the buffers %s after the last step; "
+                    "to keep a write that every worker makes, use a frozen parameter",
+                    names,
+                )
+
     def report_missing_writes(self) -> None:
         """Call it at the job's end, because another worker's state may have had those writes."""
         if self._detached_state and self._lacks_writes:
@@ -316,6 +326,7 @@ class LoopLearner:
             if not (final_result := (yield body)).loops_until_finished:
                 self._detached_state, self._lacks_writes = state, self.has_late_writes()
                 return
+            self.report_changed_averages()
             outcome = self._finish_body(final_result, settings)
             self._writes.record_round(position, outcome.edits, has_written=False)
             self._writes.record_example(position, body.step_index, settings)

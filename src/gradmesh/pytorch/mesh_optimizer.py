@@ -301,8 +301,10 @@ class MeshOptimizer:
 
     def _report_late_write(self) -> None:
         may_write_late, self._may_write_late = self._may_write_late, False
-        if may_write_late and self._learner.has_late_writes():
-            warnings.warn(_LATE_WRITE_MESSAGE, RuntimeWarning, stacklevel=3)
+        if may_write_late:
+            self._learner.report_changed_averages()
+            if self._learner.has_late_writes():
+                warnings.warn(_LATE_WRITE_MESSAGE, RuntimeWarning, stacklevel=3)
 
     def _check_step_count(self) -> None:
         """Refuse the end of a loop whose iterations would have sufficed without repeated rounds."""

@@ -82,6 +82,15 @@ class SharedBuffers:
             if buffers[name].numpy(force=True).tobytes() != self._values[name].tobytes()
         }
 
+    def list_changed_averages(self) -> list[str]:
+        """Return the buffers that take the mean, and that differ from the job's values."""
+        names = (self._statistic_names | self._averaged_names) - self._excesses.keys()
+        return [
+            name
+            for name, buffer in self._flat_module.get_buffers().items()
+            if name in names and buffer.numpy(force=True).tobytes() != self._values[name].tobytes()
+        ]
+
     def add_excesses(self) -> None:
         """Let a body continue from the values that this worker's changes have not reached yet."""
         for name, excess in self._excesses.items():

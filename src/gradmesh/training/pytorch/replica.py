@@ -233,6 +233,9 @@ class Replica:
         samples = self._checks.read_samples()
         return samples.tobytes() != self._samples.tobytes() or bool(self._buffers.copy_new_values())
 
+    def list_changed_averages(self) -> list[str]:
+        return self._buffers.list_changed_averages()
+
     def copy_tensors(self) -> dict[str, Tensor]:
         return {name: item.detach().clone() for name, item in self._list_tensors().items()}
 
