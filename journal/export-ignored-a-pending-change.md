@@ -17,4 +17,4 @@ A later independent test of the operator's tools found both.
   Test: `test_an_export_from_a_minority_is_refused_only_if_that_lacks_a_change`.
 - **A finished deployment of 0.3.0 was refused.** Each of its workers converts its own model into a start checkpoint, and the online audit took their digests for different final models. 0.6.0 had that false audit too, but exported.
   The audit of the disks already skipped start checkpoints. A status now marks them, and the online audit skips them too.
-  Test: `test_a_finished_deployment_of_gossip_workers_is_audited_and_exported`. One such worker can still log a needless `outdated_version`.
+  Test: `test_a_finished_deployment_of_gossip_workers_is_audited_and_exported`. My first version also skipped those of 0.4.0 and 0.5.0, whose final models must be equal; the test of the fix found that. One gossip worker can still log a needless `outdated_version`.

@@ -8,13 +8,18 @@ import sys
 from base64 import b64encode
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
 import safetensors.numpy
+from msgspec.structs import replace
 
 import gradmesh
+from gradmesh.client.audit import list_disagreements
+from gradmesh.client.cluster import open_cluster
 from gradmesh.client.states import read_durable_state
+from gradmesh.client.views import read_stored_view
 from gradmesh.monitoring.history import read_history
 from gradmesh.provisioning.kit import load_kit
 from gradmesh.storage.counter import get_counter_path
@@ -210,6 +215,19 @@ def test_a_finished_deployment_of_gossip_workers_is_audited_and_exported(workspa
     for process in processes:
         process.terminate()
         workspace.finish(process)
+
+
+@pytest.mark.parametrize("release", ["0.4.0", "0.5.0"])
+def test_different_final_models_of_a_later_release_fail_the_audit(workspace, release):
+    extract_job("early_stopping_run", release)
+    cluster = open_cluster(Path("finished"))
+    status = read_stored_view(cluster)
+    assert status.checkpoints[-1].is_start
+    other = replace(status, index=1, final_digest=b"other")
+
+    [violation] = list_disagreements(cluster, [Mock(status=status), Mock(status=other)])
+
+    assert "different final models: 0; 1" in violation
 
 
 def test_finished_workers_with_different_cursors_get_an_extension_after_their_starts(workspace):

@@ -135,8 +135,10 @@ def list_disagreements(cluster: Cluster, answers: Sequence[Answer]) -> tuple[str
     if len(outdated := list_outdated_workers(cluster, answers)) > attacker_count:
         violations.append(describe_outdated_workers(outdated))
     holders: dict[bytes, list[int]] = {}
+    is_gossip_job = cluster.kit.manifest.gossip_job is not None
     for status in (answer.status for answer in answers if answer.status.final_digest):
-        if not any(item.is_start for item in status.checkpoints[-1:]):
+        # Only gossip workers had models that differ.
+        if not (is_gossip_job and any(item.is_start for item in status.checkpoints[-1:])):
             holders.setdefault(status.final_digest, []).append(status.index)
     groups = sorted(
         format_indexes(group) for group in holders.values() if len(group) > attacker_count
