@@ -8,6 +8,9 @@
 
 **Fix.** The debt, its deviations and the worker's share so far change in inverse proportion to the weight.
 
-**Limit.** A deviation is still compared with the memories' common shares. That overstates it after a shard has shrunk. After a growth, it is relative to the weight that the shard has now.
+A second independent test then had 0.945 of a grown shard of a continuous job, after a later absence. Such a job left [1.5% unpaid](continuous-surplus.md) of the share of a worker that had always had that weight. So it did for an added worker.
+The repayment and the name now follow the worker's own share.
 
-**Test.** `test_a_debt_keeps_its_size_when_the_weight_changes`.
+**Limit.** A deviation at a finite memory is still compared with the common share. That overstates it after a shard has shrunk, and can understate it by about a third after a growth or an addition.
+
+**Tests.** `test_a_debt_keeps_its_size_when_the_weight_changes`, and `test_a_continuous_job_repays_an_absence_to_the_workers_own_share`.

@@ -280,36 +280,53 @@ def test_a_late_workers_repayment_ends_with_its_share(
     assert abs(debt_fraction) < (0.02 if is_continuous else 0.005)
 
 
+def append_weighted_rounds(log, count, absent=()):
+    """Return each of five workers' part of those steps, with the weights of the amendments."""
+    sums = np.zeros(5)
+    for _ in range(count):
+        if not log.plan.needs_gradients:
+            break
+        weights = np.zeros(5)
+        for index in log.membership.members.keys() - set(absent):
+            weights[index] = log.membership.objective_weights.get(index, 1.0)
+            weights[index] *= log.plan.weight_factors.get(index, 1.0)
+        rate = 1 - log.plan.position / log.settings.rounds
+        mask = encode_mask(create_mask(np.flatnonzero(weights).tolist()))
+        factors = {i: x for i, x in log.plan.weight_factors.items() if weights[i]}
+        if log.append_entry(
+            RoundSum(mask, float(weights.sum()), rate=rate, weight_factors=factors)
+        ):
+            sums += rate * weights / weights.sum()
+    return sums
+
+
 @pytest.mark.parametrize("weight", [0.1, 0.5, 10.0])
 @pytest.mark.parametrize("has_successor", [False, True])
 @pytest.mark.parametrize("is_continuous", [False, True])
 def test_a_debt_keeps_its_size_when_the_weight_changes(is_continuous, has_successor, weight):
     """Shards 2 and 3 always have equal weights, so their parts of all steps must be equal."""
-    log, sums = create_continuous_log(4) if is_continuous else JobLog(4, 1000), np.zeros(5)
-
-    def append_rounds(count, absent=()):
-        for _ in range(count):
-            if not log.plan.needs_gradients:
-                return
-            weights = np.zeros(5)
-            for index in log.membership.members.keys() - set(absent):
-                weights[index] = log.membership.objective_weights.get(index, 1.0)
-                weights[index] *= log.plan.weight_factors.get(index, 1.0)
-            rate = 1.0 if is_continuous else 1 - log.plan.position / 1000
-            mask = encode_mask(create_mask(np.flatnonzero(weights).tolist()))
-            factors = {i: x for i, x in log.plan.weight_factors.items() if weights[i]}
-            step = RoundSum(mask, float(weights.sum()), rate=rate, weight_factors=factors)
-            if log.append_entry(step):
-                sums[:] += rate * weights / weights.sum()
-
-    append_rounds(50)
-    append_rounds(40, [3])
+    log = create_continuous_log(4) if is_continuous else JobLog(4, 1000)
+    sums = append_weighted_rounds(log, 50) + append_weighted_rounds(log, 40, [3])
     if has_successor:
         log.append_amendment("remove", 3)
         log.membership.objective_weights = {4: weight}
         log.append_amendment("add", 4, predecessor_index=3)
     weights = dict.fromkeys([2] if has_successor else [2, 3], weight)
     log.append_amendment("update", 2, objective_weights=weights)
-    append_rounds(3000)
+    sums += append_weighted_rounds(log, 3000)
     assert not count_restores(log) and not log.summarize_weights().missing_workers
     assert sums[3:].sum() == pytest.approx(sums[2], rel=0.02)
+
+
+@pytest.mark.parametrize("is_added", [False, True])
+def test_a_continuous_job_repays_an_absence_to_the_workers_own_share(is_added):
+    """Workers 3 and 4 have had little or no weight in the first 1,500 steps."""
+    log = create_continuous_log(3 if is_added else 5)
+    sums = append_weighted_rounds(log, 1500)
+    for index in (3, 4):
+        fields = {} if is_added else {"objective_weights": {index: 10.0}}
+        log.append_amendment("add" if is_added else "update", index, **fields)
+    sums += append_weighted_rounds(log, 50) + append_weighted_rounds(log, 40, [4])
+    while log.summarize_weights().missing_workers:
+        sums += append_weighted_rounds(log, 10)
+    assert sums[4] == pytest.approx(sums[3], rel=0.02)

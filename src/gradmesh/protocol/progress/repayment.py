@@ -132,7 +132,9 @@ class RepaymentPlanner:
         """Return the complete steps until no relative deviation is beyond `limit`, from 0."""
         deviations, shares = self._model.get_deviations()
         speeds = self._model.compute_memory_speeds()
-        excesses = (deviations[indexes] / limit - shares).clip(0)
+        # A worker that was added, or whose weight has risen, has had less than the common shares.
+        own_shares = self._model.share - self._model.accounts["initial_share"][indexes, None]
+        excesses = (deviations[indexes] / limit - np.minimum(shares, own_shares)).clip(0)
         roots = 1 + excesses * speeds / self.unit_share
         # This gives a logarithm with portable bits.
         for _ in range(10):

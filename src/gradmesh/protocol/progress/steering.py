@@ -95,7 +95,7 @@ def record_continuous_step(
     is_expired = accounts["present_seconds"] >= settings.window_seconds
     accounts["deviations"][is_expired] = accounts["debt_error"][is_expired] = 0
     accounts["debt"] = accounts["deviations"][:, -1]
-    accounts["missed_rate"] = accounts["initial_share"] = 0
+    accounts["missed_rate"] = 0
     # Long memories count too, with a surplus as with a lack.
     deviations = replace(model, account_bytes=accounts.tobytes()).compute_relative_deviations()
     deviations = deviations[:, model.compute_memory_weights() < 1]

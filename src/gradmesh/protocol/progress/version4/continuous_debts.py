@@ -57,6 +57,8 @@ def convert_continuous_debts(
     errors = np.maximum(highest * max_ratio - debts, debts - lowest * min_ratio)
     debts *= is_owed
     table["debt"], table["debt_error"] = debts, errors * is_owed
+    # An amendment before this step has set it in the unit of version 4.
+    table["initial_share"] = 0
     share = (model.scheduled_rate + math.fsum((debts * weights).tolist())) / weight
     mean_share = share / model.scheduled_rate
     model = replace(model, account_bytes=table.tobytes(), share=share, mean_share=mean_share)
