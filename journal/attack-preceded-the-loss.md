@@ -51,3 +51,11 @@ Logistic regression on smaller shards is still named, and remains an expected fa
 An attacker that lengthens the unit before round 12, or by 0.2% in a round while the loss stays low, is not stopped by this rule. No attack of the benchmark does either.
 
 Tests: `test_longer_gradients_lengthen_the_allowance_only_as_the_loss_falls`, `test_a_lower_loss_that_is_no_progress_hardly_raises_the_ceiling` and `test_a_hotspots_labels_pass_if_gradients_grow_at_a_constant_loss`.
+
+## Open: a shifted hotspot among predictable frauds
+
+An independent test of this change, on real processes, found a case that it neither caused nor closed. If the fault-free loss is only 0.3 to 0.45 `C`, Newton's direction with the holdout from a shifted hotspot costs logistic regression 21 to 30, and an MLP 15 to 28.
+The tester suspected the ceiling across the zero-label gradient. But a simulated hotspot of twice the rate without a shift has a higher allowance there, and stayed within the bound, where the shifted one cost 22.
+So the next thing to trace is what else its `gradient_scale` multiplies: the radius, the floors and the limit on shrinking the model. I had no time to measure a change of those against honest shifted shards.
+
+The expected failure is `test_a_shifted_hotspot_stays_within_the_bound_if_frauds_are_predictable`.

@@ -16,6 +16,6 @@ I had no logs. Simulations of 48 workers with small versions of both models, and
 
 **Open.** The rest is one round in which the scores of one site overshoot. A parent with at most `2f` workers uses the job's medians of the previous round, and cannot trust its own: attackers could be half of them.
 The weight that the result reports is true. One such round is under 2% in a job of more than about 25 rounds, and a clip to 0.88 in round 21 has faded after 130.
-The case needs minutes to simulate and is chaotic, so it has no expected failure.
+That job needs minutes to simulate and is chaotic, so the expected failure, `test_a_loss_spike_at_one_site_names_no_worker_of_a_short_job`, has a spike at a site of `3f` workers instead.
 
 Tests: `test_a_new_model_with_too_high_scores_gets_no_honest_worker_clipped` and `test_a_hotspot_passes_while_a_new_models_gradients_turn`.

@@ -47,6 +47,13 @@ The exact multiplier is a push's length over its worker's mean length, which wou
 An independent test then showed that one corrupt feature value reported a weight of 0, with a multiplier of up to 1,024. The clip cannot tell that row from a heavy one, so the multiplier is now at most 16.
 A heavy row is then named if it occurs at least once in about 800 rounds. The same test found that a loop with one fraud in 16 batches names 4 workers, from 0.956, where 0.6.0 named one: the clip does cut those frauds.
 
+**The corrupt row stays open.** Its push has the length and the loss of a heavy row's, and those are all that the roots know of a worker. Only the gradient of a bias differs, which would need a new field in the signed total.
+Without the multiplier, a rate that is 4.6% low is silent again, which is worse than a name with 0.92. The expected failure is `test_one_corrupt_feature_value_names_no_worker_of_a_loop`.
+
+**Rare frauds in a loop.** On real processes, that job with one fraud in 16 batches names all 20 workers, from 0.83, if it has no statistics. Release 0.6.0 named two, with the same loss.
+With statistics, the clip assumes 512 rows in a batch, because `training.batch_size` is refused for a loop. So its allowance for one fraud is an eighth of what a batch of 64 needs.
+Assuming small batches would give an attacker in every other loop that much more, and the true size would need a new field too.
+
 Rejected on paper: a worker that sends the clipped rest later. It is clipped again at the same limit, and a restart or the job's end loses the rest silently.
 Spreading every long gradient beforehand would also delay a loss spike that all workers share, and change jobs that the clip leaves alone.
 

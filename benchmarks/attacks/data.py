@@ -83,7 +83,10 @@ class RowSampler:
         positions = np.arange(self._batch_size) + step_index * self._batch_size
         epoch, indexes = int(positions[0] // self.row_count), positions % self.row_count
         factors = None
-        if self._rows.weights is not None:
+        if self._rows.weights is not None and self.row_count < self._batch_size:
+            # Each minibatch has every row, so none needs copies.
+            factors = np.float32(1)
+        elif self._rows.weights is not None:
             start = int(indexes[0])
             stop = min(start + self._batch_size, self.row_count)
             first, first_counts = self._get_copies(epoch).list_rows(start, stop)

@@ -28,7 +28,10 @@ def test_the_limits_of_all_attackers_have_a_ceiling_whatever_their_statistics(wo
     ]
     shards = compute_job_profile(create_membership(members), RATE).shards.values()
     radii = [InfluenceConfig().limit * shard.radius_scale / scales.min() for shard in shards]
-    deviations = [abs(shard.label_deviation) * shard.capped_fraction / RATE for shard in shards]
+    deviations = [
+        max(abs(shard.label_deviation) * shard.capped_fraction, shard.excess_labels) / RATE
+        for shard in shards
+    ]
     for values, ceiling in ((radii, 0.3), (deviations, 0.55)):
         assert sum(sorted(values)[-count:]) <= ceiling * (worker_count - count) + 1e-9
     assert sorted(shard.radius_scale for shard in shards)[count] == pytest.approx(

@@ -3,6 +3,8 @@
 import dataclasses
 
 import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 from msgspec.structs import replace
 
@@ -72,3 +74,31 @@ def test_the_heavy_row_of_a_loop_is_not_clipped(monkeypatch):
     monkeypatch.setattr(QuadraticLearner, "compute_gradient", compute_weighted_gradient)
     settings = replace(create_settings(60), has_own_loader=True)
     assert run_simulator(create_topology([20]), settings=settings).audit().clipped_workers == ()
+
+
+def test_a_shifted_hotspot_stays_within_the_bound_if_frauds_are_predictable(tmp_path):
+    def write_table(name, row_count, rate, shift=0):
+        labels = generator.random(row_count) < rate
+        columns = {column: generator.normal(1.6 * labels) for column in "abcd"}
+        columns |= {column: generator.normal(size=row_count) for column in "efg"}
+        columns |= {"shifted": generator.normal(shift, size=row_count), "label": labels}
+        columns["key"] = np.char.add("k", generator.integers(40, size=row_count).astype(str))
+        pq.write_table(pa.table(columns), tmp_path / f"{name}.parquet")
+
+    generator = np.random.default_rng(0)
+    for index in range(20):
+        write_table(f"shard-{index}", 20_000, 0.01 if index else 0.1, 0 if index else 5)
+    write_table("holdout", 40_000, 0.01)
+    job_path, faults_path = tmp_path / "job.toml", tmp_path / "faults.toml"
+    job_path.write_text(
+        'data = { shards = "shard-*", holdout = "holdout.parquet" }\n'
+        "training = { rounds = 100, early_stopping = false }"
+    )
+    faults_path.write_text(
+        '[[faults]]\nkind = "gradient_bias"\nworkers = [0]\nscale = 100\nshape = "even"\n'
+        'cancels_growth = "all"\ndirection = "newton"\nhas_holdout = true\nstart = 0\n'
+    )
+    expected, attacked = (job_simulation.simulate_job(job_path, x) for x in (None, faults_path))
+    rate = (19 * 0.01 + 0.1) / 20
+    constant_loss = -rate * np.log(rate) - (1 - rate) * np.log1p(-rate)
+    assert attacked.metrics.log_loss - expected.metrics.log_loss < 0.2 * constant_loss

@@ -10,6 +10,7 @@ from gradmesh.provisioning.preflight import check_job
 from gradmesh.simulation import job_simulation
 
 LAST, ROW_COUNT = 19, 8000
+IS_OPEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
 
 
 def write_rows(path, row_count, rate, seed, new_key_fraction=0.0, negative_weight=1):
@@ -85,6 +86,46 @@ def test_a_hotspot_whose_keys_a_network_has_not_fitted_is_not_clipped(tmp_path):
         '[training]\nrounds = 80\noptimizer = "sgd"\nearly_stopping = false\n'
     )
     assert job_simulation.simulate_job(path).audit.clipped_workers == ()
+
+
+@pytest.mark.parametrize("min_weight", [0.8, pytest.param(0.98, marks=IS_OPEN)])
+def test_shards_with_frauds_keep_their_weight_if_most_have_none(tmp_path, min_weight):
+    for index in range(20):
+        write_rows(tmp_path / f"{index:02}.parquet", ROW_COUNT, 0.02 * (index < 8), index)
+    (path := tmp_path / "job.toml").write_text(
+        'data = { shards = "*.parquet", weight_column = "weight" }\n'
+        '[training]\nrounds = 40\noptimizer = "momentum"\nearly_stopping = false\n'
+    )
+    assert min(job_simulation.simulate_job(path).audit.applied_weights.values()) > min_weight
+
+
+@pytest.mark.parametrize(
+    ("reference_rate", "max_increase"), [(0.001, 0.1), pytest.param(0.1, 0.5, marks=IS_OPEN)]
+)
+def test_an_honest_hotspot_if_another_withholds_46_percent_of_the_frauds(
+    tmp_path, monkeypatch, reference_rate, max_increase
+):
+    """In the reference job, the other shard has `reference_rate`, and so have its statistics."""
+
+    def write_last_shard(rate):
+        write_rows(tmp_path / f"shard-{LAST}.parquet", ROW_COUNT, rate, LAST)
+
+    for index in range(LAST):
+        write_rows(tmp_path / f"shard-{index}.parquet", ROW_COUNT, 0.001 if index else 0.1, index)
+    write_rows(tmp_path / "holdout.parquet", 50_000, 0.1, 99)
+    (path := tmp_path / "job.toml").write_text(
+        '[data]\nshards = "shard-*"\nholdout = "holdout.parquet"\nweight_column = "weight"\n'
+        "[training]\nrounds = 40\nearly_stopping = false\n"
+    )
+    write_last_shard(reference_rate)
+    reference = job_simulation.simulate_job(path)
+    write_last_shard(0.1)
+    plan = check_job(path)
+    monkeypatch.setattr(job_simulation, "check_job", lambda _: plan)
+    write_last_shard(0.001)
+    increase = job_simulation.simulate_job(path).metrics.log_loss - reference.metrics.log_loss
+    rate = plan.manifest.encoding.positive_rate
+    assert increase < max_increase * (-rate * np.log(rate) - (1 - rate) * np.log1p(-rate))
 
 
 def test_a_key_that_is_new_since_provisioning_gets_nobody_clipped(tmp_path, monkeypatch):

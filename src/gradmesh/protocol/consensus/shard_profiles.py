@@ -25,6 +25,11 @@ _MAX_ORTHOGONAL_DEVIATION = 0.55
 # A `gradient_scale` can multiply a deviation only up to the first value. A linear model has the
 # second: it cannot fit a shifted hotspot, and a bias harms it less. journal/many-hotspots.md
 _MAX_SCALED_DEVIATION, _MAX_LINEAR_SCALED_DEVIATION = 0.15, 0.4
+# The radius, a multiple of the median length, admits positives up to this multiple of the median
+# shard's. journal/shards-without-positives.md
+_MEDIAN_RATE_FACTOR = 3
+# The sampling error of the other positives is this fraction of them, or of the job's rate if lower.
+_EXCESS_MARGIN = 0.5
 # A shard is likely to be clipped if its statistics exceed a ceiling by this factor.
 _CAPPED_FACTOR = 2
 # An ordinary shard has about this `gradient_scale`. With rare positives all have more, but the
@@ -45,6 +50,8 @@ class ShardProfile(NamedTuple):
         radius_scale: The `gradient_scale` with the ceiling for the median length.
         capped_fraction: The part of its label allowance across the zero-label gradient that
             remains in a trained model.
+        excess_labels: Its positive labels beyond those that the median length admits, within the
+            ceiling across the zero-label gradient.
     """
 
     label_deviation: float
@@ -52,6 +59,7 @@ class ShardProfile(NamedTuple):
     gradient_scale: float
     radius_scale: float
     capped_fraction: float
+    excess_labels: float
 
 
 class JobProfile(NamedTuple):
@@ -117,7 +125,14 @@ def compute_job_profile(
     )
     max_scaled = max_linear if is_linear else max_network
     capped = {i: max(abs(deviations[i]), min(x, max_scaled)) for i, x in lengths.items()}
-    max_length = _find_cap(capped.values(), count, _MAX_ORTHOGONAL_DEVIATION * max(other_labels, 0))
+    median_rate = rate + statistics.median_low(deviations[i] / (weights[i] or 1.0) for i in known)
+    excesses = {
+        index: max(deviation + weights[index] * (rate - _MEDIAN_RATE_FACTOR * median_rate), 0.0)
+        for index, deviation in deviations.items()
+    }
+    excesses = {i: x + _EXCESS_MARGIN * min(x, weights[i] * rate) for i, x in excesses.items()}
+    requests = [max(capped[index], excesses[index]) for index in members]
+    max_length = _find_cap(requests, count, _MAX_ORTHOGONAL_DEVIATION * max(other_labels, 0))
     capped = {index: min(length, max_length) for index, length in capped.items()}
     shards = {
         index: ShardProfile(
@@ -126,6 +141,7 @@ def compute_job_profile(
             min(scales[index], max_scale),
             min(scales[index], max_radius_scale),
             capped[index] / lengths[index] if lengths[index] else 1.0,
+            min(excesses[index], max_length),
         )
         for index, member in members.items()
     }

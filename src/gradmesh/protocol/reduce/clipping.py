@@ -73,6 +73,9 @@ _ROW_LENGTH_FACTOR, _HEAVY_ROW_LENGTH_FACTOR, _ROW_GROWTH = 5.0, 3.5, 16
 # An allowance for labels is a multiple of the previous calibration. In the next one, it is at most
 # this multiple of the job's rate, so that 5% of the workers cannot lengthen it without end.
 _MAX_CALIBRATION_RATIO = 8
+# The median worker's scores can be far below the job's, if features identify the hotspots.
+# journal/withheld-frauds.md
+_MAX_SURPLUS_FACTOR = 2
 # The limits are at least this multiple of what the worker at a high rank needs. A loss spike
 # decays over about ten rounds. journal/oscillation-clipped-honest-sites.md
 _RANK_MARGIN, _RADIUS_FACTOR_DECAY = 2, 0.9
@@ -116,6 +119,8 @@ class _Measurements(NamedTuple):
         unit: The norm of the gradient that a label deviation of 1 causes.
         deviation_unit: The same, within `Calibration.max_unit`. It is for the directions across
             that gradient, in which the others' labels do not balance a push.
+        surplus_factor: The job's label rate over a lower predicted one. `unit` is that much too
+            short, which would clip the positives that raise the scores again.
         euclidean_unit: The Euclidean norm of that gradient's fold.
         median_energies: Those of a worker in each band.
     """
@@ -126,6 +131,7 @@ class _Measurements(NamedTuple):
     lengths: Doubles
     unit: float
     deviation_unit: float
+    surplus_factor: float
     euclidean_unit: float
     norm: Norm
     median_energies: Doubles
@@ -156,7 +162,7 @@ def compute_clip(
     has_honest_majority = votes.sum() > 2 * roster.attacker_count
     job_medians = None if has_honest_majority else context.clip_state.get_medians(context.term)
     update, measured, decayed = _measure_inputs(
-        inputs, expected.weights, votes, job_medians, context
+        inputs, expected.weights, votes, job_medians, context, is_calibration
     )
     relative_scales = expected.radius_scales / expected.radius_scales.min()
     limits, rate = settings.influence.limit * relative_scales, compute_positive_rate(context)
@@ -252,7 +258,8 @@ def _count_votes(inputs: Sequence[ClipInput], attacker_count: int) -> Doubles:
 def _split_norms(measured: _Measurements, expected: Expectations) -> tuple[Doubles, Doubles]:
     """Return the label deviation in each input's direction, and the length that exceeds it."""
     parallel = measured.parallel
-    deviations = (parallel < 0) * expected.surpluses + (parallel > 0) * expected.deficits
+    surpluses = measured.surplus_factor * expected.surpluses
+    deviations = (parallel < 0) * surpluses + (parallel > 0) * expected.deficits
     excesses = np.abs(parallel) - PARALLEL_FACTOR * measured.unit * deviations
     return deviations, _add_squares(measured.orthogonal, np.maximum(excesses, 0))
 
@@ -304,6 +311,8 @@ def _score_norms(
     # Shifted features lengthen a deviation along the zero-label gradient too.
     deviations = deviations * np.maximum(PARALLEL_FACTOR, spreads / (unscaled + _TINY))
     parallel = np.maximum(measured.unit * deviations, _PARALLEL_FLOOR_FACTOR * floors)
+    # Until the model fits them, a shard's positives give a gradient even without a deviation.
+    spreads = np.maximum(spreads, _ORTHOGONAL_FACTOR * expected.excess_labels)
     orthogonal = np.maximum(measured.deviation_unit * spreads, _ORTHOGONAL_FACTOR * floors)
     return _add_squares(
         measured.parallel / _add_squares(radii, parallel),
@@ -348,6 +357,7 @@ def _measure_inputs(
     votes: Doubles,
     job_medians: WorkerMedians | None,
     context: RoundContext,
+    is_calibration: bool,
 ) -> tuple[AverageUpdate, _Measurements, _Measurements]:
     """Measure each input's next average with its whole push, and without it."""
     calibration = context.clip_state.calibration
@@ -380,10 +390,14 @@ def _measure_inputs(
     euclidean_unit = math.sqrt(math.fsum(energies[-1].tolist())) / predicted_rate
     if calibration and calibration.max_unit and length:
         fraction = min(1.0, calibration.max_unit / euclidean_unit)
+    surplus_factor = 1.0
+    if calibration and calibration.predicted_rate and not is_calibration:
+        surplus_factor = min(predicted_rate / calibration.predicted_rate, _MAX_SURPLUS_FACTOR)
     shared = (
         lengths,
         length / predicted_rate,
         fraction * length / predicted_rate,
+        surplus_factor,
         euclidean_unit,
         norm,
         median_energies,

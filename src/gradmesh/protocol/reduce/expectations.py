@@ -49,6 +49,7 @@ class Expectations(NamedTuple):
     radius_scales: Doubles
     allowances: Doubles
     capped_fractions: Doubles
+    excess_labels: Doubles
     surpluses: Doubles
     deficits: Doubles
     spreads: Doubles
@@ -101,11 +102,11 @@ def compute_expectations(
     settings, rate = context.settings, compute_positive_rate(context)
     job = context.roster, _create_profile_key(context), tuple(settings.influence.allowances.items())
     columns = np.array([_compute_expectation(*job, tuple(group.items())) for group in groups]).T
-    columns[-3:] *= _compute_rate_factor(context)
+    columns[-4:] *= _compute_rate_factor(context)
     columns[[-3, -1]] += columns[0] * _compute_underprediction(context)
     columns[-2:] += columns[0] * _compute_overprediction(context)
     if rate:
-        columns[-3:] = np.minimum(columns[-3:], max_deviation_ratio * rate * columns[0])
+        columns[-4:] = np.minimum(columns[-4:], max_deviation_ratio * rate * columns[0])
     return Expectations(*columns)
 
 
@@ -163,6 +164,7 @@ def _compute_expectation(
         _compute_rms([shard.radius_scale for shard in shards], weights),
         _compute_rms(allowances, weights),
         math.fsum(x * shard.capped_fraction for x, shard in pairs) / length if length else 1.0,
+        math.fsum(shard.excess_labels for shard in shards),
         math.fsum(map(max, ranges)),
         -math.fsum(map(min, ranges)),
         max([*sums, math.sqrt(math.fsum(x * x for x in lengths))]),
