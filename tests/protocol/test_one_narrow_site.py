@@ -75,17 +75,17 @@ def test_the_cosigner_of_the_site_signs_if_one_in_each_term_withholds_its_signat
     assert len(set(list_events(simulator, "election")) - elections) <= 1
 
 
-def end_outage(monkeypatch, indexes, vector_seconds):
-    """The others' rounds take 0.5 s. Sizes are scaled only after a batch has been formed."""
+def end_outage(monkeypatch, indexes, vector_seconds, round_seconds=0.5):
+    """Sizes are scaled only after a batch has been formed."""
     monkeypatch.setattr("gradmesh.protocol.overlay.replication.MIN_CHUNK_BYTES", 1)
     monkeypatch.setattr("gradmesh.protocol.overlay.links.MIN_CHUNK_BYTES", 1)
     settings = create_large_settings(1000, start_timeout_seconds=10)
-    timing = Timing(round_seconds=0.5, jitter=0.1)
+    timing = Timing(round_seconds=round_seconds, jitter=0.1)
     scenario = create_weight_test(settings, create_topology([5] * 4), timing=timing)
     simulator = SlowLinkSimulator(scenario, indexes)
-    simulator.queue.run_for(3)
+    simulator.queue.run_for(6 * round_seconds)
     simulator.limit_links(vector_seconds)
-    apply_fault(simulator, Partition(workers=tuple(indexes)), 4)
+    apply_fault(simulator, Partition(workers=tuple(indexes)), max(4, 3 * round_seconds))
     return simulator
 
 
@@ -100,6 +100,28 @@ def test_a_site_rejoins_although_an_entry_takes_longer_than_a_round_of_the_other
     run_until(simulator, lambda: not omissions[max(omissions)], timeout_seconds)
 
     assert set(list_events(simulator, "election")) == elections
+
+
+def test_a_site_rejoins_although_a_gradient_takes_longer_than_a_liveness_timeout(monkeypatch):
+    simulator = end_outage(monkeypatch, NARROW_INDEXES, vector_seconds=3, round_seconds=2.2)
+    omissions = simulator.omitted_workers
+    run_until(simulator, lambda: not omissions[max(omissions)], 70)
+
+
+def test_a_missed_entry_crosses_once_although_the_head_changes_its_parent(monkeypatch):
+    simulator = end_outage(monkeypatch, NARROW_INDEXES, vector_seconds=4)
+    simulator.queue.run_for(6)
+    nodes = [simulator.workers[index].node for index in NARROW_INDEXES]
+    first_index, first_count = nodes[0].log.head.index, count_vectors(simulator)[0]
+
+    for _ in range(6):
+        for node in nodes:
+            if (link := node.roles.router.parent) and link.peer not in NARROW_INDEXES:
+                node.roles.router.suspects.add(link.peer)
+        simulator.queue.run_for(2.5)
+
+    entry_count = nodes[0].log.head.index - first_index
+    assert entry_count >= 3 and count_vectors(simulator)[0] - first_count <= entry_count + 1
 
 
 @pytest.mark.parametrize(("indexes", "vector_seconds"), [([19], 2), (NARROW_INDEXES, 6)])
@@ -139,3 +161,14 @@ def test_the_others_keep_half_of_their_pace_while_a_narrow_site_catches_up(monke
     simulator = end_outage(monkeypatch, NARROW_INDEXES, vector_seconds=2)
     simulator.queue.run_for(15)
     assert count_rounds(simulator, 5) >= 5
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="copies for co-signers fill its link")
+def test_a_job_continues_when_the_link_of_a_site_with_two_cosigners_becomes_narrow(monkeypatch):
+    monkeypatch.setattr("gradmesh.protocol.overlay.links.MIN_CHUNK_BYTES", 1)
+    timing, topology = Timing(round_seconds=0.5, jitter=0.1), create_topology([7] * 3)
+    scenario = create_weight_test(create_large_settings(1000), topology, timing=timing)
+    simulator = SlowLinkSimulator(scenario, range(14, 21))
+    simulator.queue.run_for(3)
+    simulator.limit_links(3.1)
+    assert count_rounds(simulator, scenario.settings.network.start_timeout_seconds) > 0

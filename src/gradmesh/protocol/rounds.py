@@ -7,7 +7,7 @@ from functools import partial
 from gradmesh.errors import InputError
 from gradmesh.protocol.components import Components
 from gradmesh.protocol.consensus.roster import format_term
-from gradmesh.protocol.overlay.catch_up_tree import CatchUpTree
+from gradmesh.protocol.overlay.catch_up_tree import CatchUpTree, FormerParent
 from gradmesh.protocol.overlay.links import Link
 from gradmesh.protocol.overlay.sources import SourceSelector
 from gradmesh.protocol.progress.follower import Follower, StartVerifier
@@ -48,6 +48,7 @@ class RoundKeeper:
         )
         self._source_selector = SourceSelector(parts.index, parts.membership, parts.links)
         self._catch_up_tree = CatchUpTree(parts.index, parts.election, parts.links)
+        self._former_parent = FormerParent()
         self.progressed_at, self.needs_routes = now, True
         self.fetch_key: object = None
         self._handover: TermCertificate | None = None
@@ -238,7 +239,10 @@ class RoundKeeper:
         # Only the workers of a large model pass on the newest header.
         backlog = max(head, parent_head, newest.id).index - head.index if newest else 0
         progressed_at = self.follower.get_base_progress_time(now) if parent_head > head else now
-        router.catch_up_link = self._catch_up_tree.select_link(router, backlog, progressed_at, now)
+        link = self._catch_up_tree.select_link(router, backlog, progressed_at, now)
+        seconds = self._parts.settings.network.start_timeout_seconds
+        sender = self._former_parent.select_link(router, head, self.progressed_at, seconds, now)
+        router.catch_up_link = link or (sender if backlog > 1 else None)
 
     def _list_scarce_checkpoints(self) -> list[CheckpointId]:
         indexes = () if self.is_behind else self.follower.missing_indexes

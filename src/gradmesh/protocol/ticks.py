@@ -85,10 +85,11 @@ class Ticker:
 
     def _update_wait_requests(self, now: float) -> None:
         parts, roles, network = self._parts, self._rounds.roles, self._parts.settings.network
-        index, newest, backlog = parts.replica.index, parts.newest.signed, 0
-        is_able = parts.training.can_answer_within(network.liveness_timeout_seconds)
+        index, newest, backlog = parts.replica.index, parts.newest.signed, None
+        is_able = parts.training.can_answer_within(network.start_timeout_seconds / 2)
         if newest and is_able and not roles.inbox.context.contributor_mask >> parts.index & 1:
             backlog = max(newest.id.index, parts.log.head.index) - index
+            backlog = backlog if backlog or roles.inbox.context.needs_totals else None
         is_fetching_base = self._rounds.follower.is_fetching_base
         parts.wait_requests.update_state(
             index, backlog, network, now, is_fetching_base=is_fetching_base

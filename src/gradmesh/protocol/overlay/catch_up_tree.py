@@ -10,10 +10,13 @@ import math
 from gradmesh.protocol.consensus.terms import Election
 from gradmesh.protocol.overlay.links import Link, LinkTable
 from gradmesh.protocol.overlay.routes import Router
+from gradmesh.protocol.wire.entries import EntryId
 
 # A shorter backlog does not justify a dial, and a second copy of the entry that is in transit.
 _MIN_BACKLOG_COUNT = 4
 _STALL_TIMEOUTS = 3
+# On a congested link, a connection can be silent for this many start timeouts.
+_SILENT_START_TIMEOUTS = 0.25
 
 
 class CatchUpTree:
@@ -65,3 +68,27 @@ class CatchUpTree:
             rank = (rank - 1) // 2
             ancestors.append(order[rank])
         return [peer for peer in ancestors if roster.membership.can_dial(self._index, peer)]
+
+
+class FormerParent:
+    """A parent in another site sends the rest of a large entry although its child has left.
+
+    The next parent's copy would share the site's link with it, so that both links time out again.
+    """
+
+    def __init__(self) -> None:
+        self._link: Link | None = None
+        self._left_at = -math.inf
+
+    def select_link(
+        self, router: Router, head: EntryId, head_at: float, timeout_seconds: float, now: float
+    ) -> Link | None:
+        """Return its link while that entry arrives, but for at most `timeout_seconds`."""
+        link, parent = self._link, router.parent
+        if link and link is not parent and (not parent or router.is_costly(parent)):
+            min_time = max(head_at, now - _SILENT_START_TIMEOUTS * timeout_seconds)
+            is_sending = link.head.is_newer_than(head) and link.receiving_at > min_time
+            if is_sending and now < self._left_at + timeout_seconds:
+                return link
+        self._link, self._left_at = parent if parent and router.is_costly(parent) else None, now
+        return None

@@ -101,7 +101,7 @@ class Replicator:
         self._batch_limits: dict[Link, _BatchLimit] = {}
         self._source_head = log.head
         self._source_parent: Link | None = None
-        self._remote_wait = log.head, math.inf
+        self._remote_wait: tuple[EntryId, Link | None, float] = log.head, None, math.inf
         self.source: Link | None = None
 
     def select_source(self, router: Router, now: float, *, is_waiting: bool) -> None:
@@ -116,16 +116,17 @@ class Replicator:
         elif parent and not is_waiting:
             candidates = [link for link in candidates if link.state.subtree]
         remote = [k for k in candidates if router.is_costly(k) and not k.state.subtree]
-        if not remote or self._remote_wait[0] != head:
-            self._remote_wait = head, math.inf
+        if not remote or self._remote_wait[:2] != (head, parent):
+            self._remote_wait = head, parent, math.inf
+        if remote:
+            self._remote_wait = head, parent, min(self._remote_wait[2], now)
         # The workers of a site install a checkpoint together, and its entries follow.
         is_outdated = head == self._log.base or parent is not self._source_parent
-        if remote and (previous not in remote or is_outdated):
-            self._remote_wait = head, min(self._remote_wait[1], now)
-            has_local_parent = parent and not router.is_costly(parent)
-            timeouts = _LOCAL_PARENT_WAIT_TIMEOUTS if has_local_parent else _LOCAL_WAIT_TIMEOUTS
-            if now < self._remote_wait[1] + timeouts * links.timeout_seconds:
-                candidates = [link for link in candidates if link not in remote]
+        has_local_parent = parent and not router.is_costly(parent)
+        timeouts = _LOCAL_PARENT_WAIT_TIMEOUTS if has_local_parent else _LOCAL_WAIT_TIMEOUTS
+        if now < self._remote_wait[2] + timeouts * links.timeout_seconds:
+            kept = None if is_outdated else previous
+            candidates = [link for link in candidates if link is kept or link not in remote]
         if previous and previous in candidates:
             if head != self._source_head:
                 self._selected_times[previous], self._source_head = now, head
@@ -137,6 +138,9 @@ class Replicator:
         if self.source:
             times[self.source], self._source_head, self._source_parent = now, head, parent
         if self.source is not previous:
+            if self.source in remote:
+                # Each further one sends another copy, and this one's cannot be recalled.
+                self._remote_wait = head, parent, now
             links.mark_due(filter(None, [previous, self.source]))
 
     def offer_entries(

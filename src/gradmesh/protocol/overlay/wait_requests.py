@@ -14,8 +14,11 @@ from gradmesh.protocol.wire.settings import NetworkConfig
 
 # A worker asks once its backlog has not fallen in this many consecutive liveness timeouts.
 _LOSS_COUNT = 3
-# It renews its request in each liveness timeout. One is valid for three of them.
+# It renews its request in each liveness timeout, until it is in a step.
+# One is valid for three of them.
 _VALID_TICK_COUNT = 24
+# Once it has caught up, it gives up after this many further entries without it.
+_MAX_MISSED_COUNT = 3
 # No wait helps if an entry, or the download of a base, takes this many start timeouts.
 _MAX_ENTRY_TIMEOUTS, _MAX_BASE_TIMEOUTS = 0.5, 8
 
@@ -26,7 +29,7 @@ class WaitRequests:
     def __init__(self, notices: NoticeBoard) -> None:
         self._notices = notices
         self._masks = deque([0], maxlen=_VALID_TICK_COUNT)
-        self._index = self._loss_count = self.mask = 0
+        self._index = self._loss_count = self._missed_count = self.mask = 0
         self._sampled_backlog = math.inf
         self._sampled_at = self._advanced_at = self._signed_at = -math.inf
         self._has_fetched_base = False
@@ -34,7 +37,7 @@ class WaitRequests:
     def update_state(
         self,
         index: int,
-        backlog: int,
+        backlog: int | None,
         network: NetworkConfig,
         now: float,
         *,
@@ -44,15 +47,18 @@ class WaitRequests:
 
         Args:
             index: That of the newest entry that the learner has applied.
-            backlog: The certified entries after it, or 0 if the worker needs no wait.
+            backlog: The certified entries after it, or None if the worker needs no wait.
         """
         self._has_fetched_base |= is_fetching_base
+        self._advanced_at = self._advanced_at if backlog else now
         timeouts = _MAX_BASE_TIMEOUTS if self._has_fetched_base else _MAX_ENTRY_TIMEOUTS
         is_too_slow = now >= self._advanced_at + timeouts * network.start_timeout_seconds
-        if is_too_slow or backlog < (1 if self._loss_count >= _LOSS_COUNT else 2):
-            self._loss_count, self._sampled_backlog = 0, math.inf
-        if index != self._index:
+        is_too_slow |= self._missed_count > _MAX_MISSED_COUNT
+        if is_too_slow or backlog is None or (self._loss_count < _LOSS_COUNT and backlog < 2):
+            self._loss_count, self._missed_count, self._sampled_backlog = 0, 0, math.inf
+        if index != self._index and backlog is not None:
             self._index, self._advanced_at, self._has_fetched_base = index, now, False
+            self._missed_count += not backlog
             if now >= self._sampled_at + network.liveness_timeout_seconds:
                 if self._loss_count < _LOSS_COUNT:
                     is_losing = backlog >= self._sampled_backlog

@@ -110,6 +110,8 @@ class Aggregator:
         inbox = self._inbox
         expected_mask = find_expected_workers(inbox, subtree)
         context, network = inbox.context, inbox.context.settings.network
+        # Workers that have just caught up vote without totals, and then all compute one.
+        is_first |= context.has_large_vectors and not self._answered_mask
         awaited_mask = subtree.connected_mask & ~subtree.lagging_mask & context.roster.mask
         # No round expects a site that has returned, so its sums would leave without most workers.
         if 2 * expected_mask.bit_count() >= awaited_mask.bit_count():
