@@ -30,7 +30,11 @@ A worker also used to compare only the last entry of a batch with its head. A ba
 
 **A wrong first version.** Few tests have 60 workers, so I ran the fuzzer's small jobs with `can_fork` forced on. Recovery seed 9900130 then published round 5 after round 6: a worker with an old disk counted as verified at the child of the entry that lists its incarnation, which no longer committed that entry. It now waits for the commit.
 
-**Cost.** In such a job, the published round is one more behind the model, and up to three more when a term begins. A checkpoint, an amendment and the end of the job take one more entry, and up to two more in a new term. Rounds take no longer.
+An independent test then found two more places that had assumed the earlier commit. `status` showed up to three rounds that a worker without an address had not published, so its lower bound is now four rounds lower in such a job.
+And early handovers could end every term before its fourth entry, so that nothing was committed. They now wait for that entry, as do the requests for a view change on behalf of omitted workers.
+The history checker keeps the rule that a child commits its parent, which is the stricter one wherever no term has forked.
+
+**Cost.** In such a job, the published round is one more behind the model, and up to three more when a term begins. A checkpoint, an amendment and the end of the job take one more entry, and up to two more in a new term. So with rounds of over about 8 s, a command can report its change as still pending after its 30 s. Rounds take no longer.
 Five attackers among the roots can still sign anything.
 
 **Tests.** `tests/protocol/test_conflicting_proposals.py`. The former expected failure had 20 workers, of which three attackers exceed `f`. Its replacement has 60, and both kinds of fork.

@@ -8,8 +8,9 @@ from msgspec.structs import replace
 
 from gradmesh.protocol import SignedHeader, decode_packet, encode_packet
 from gradmesh.protocol.consensus.certificates import sign_header
+from gradmesh.protocol.overlay.watchdog import Watchdog
 from gradmesh.protocol.wire.messages import Entries
-from gradmesh.simulation.faults import DiskLoss, Kill, Stall
+from gradmesh.simulation.faults import DiskLoss, Kill, Pause, Stall
 from gradmesh.simulation.signer import KeyedHashSigner
 from gradmesh.simulation.weight_test import create_topology
 from tests.protocol.cluster import (
@@ -17,6 +18,7 @@ from tests.protocol.cluster import (
     find_leader,
     find_newest_node,
     get_final_state,
+    get_head_index,
     isolate_workers,
     list_events,
     run_exactly_until,
@@ -154,3 +156,26 @@ def test_a_worker_without_its_disk_publishes_only_once_an_entry_after_its_start_
     run_exactly_until(simulator, lambda: worker.node and worker.node.reported_round is not None)
 
     assert worker.node.reported_round > published_round
+
+
+@pytest.mark.parametrize("rule", ["must_hand_over", "_has_omitted_requesters"])
+def test_terms_that_all_end_early_commit_their_rounds(rule, monkeypatch):
+    monkeypatch.setattr(Watchdog, rule, lambda *_: True)
+    simulator = create_simulator(create_topology([60]), 10_000)
+    run_to_position(simulator, 4)
+    run_until(simulator, lambda: get_head_index(simulator) > 12)
+    assert find_newest_node(simulator).log.committed_index >= get_head_index(simulator) - 5
+
+
+def test_the_log_shows_no_round_that_a_worker_has_not_published_early_in_a_term():
+    simulator = create_simulator(create_topology([60]), 10_000, network={"reroute_rounds": 8})
+    run_to_position(simulator, 4)
+    worker = simulator.workers[7]
+    run_exactly_until(simulator, lambda: worker.node.state.header.term_length == 3)
+    run_exactly_until(simulator, lambda: worker.node.voter.pushed_head == worker.node.log.head)
+    simulator.inject_fault(Pause(workers=(7,)))
+    published_round = worker.node.reported_round
+    run_to_position(simulator, published_round + 10)
+
+    # For a worker without an address, `status` shows the round before this one.
+    assert simulator.workers[0].get_status().members[7].round - 1 == published_round

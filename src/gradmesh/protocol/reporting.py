@@ -11,6 +11,7 @@ from gradmesh.protocol.node import Node
 from gradmesh.protocol.progress.job_state import JobState
 from gradmesh.protocol.progress.ledger import Ledger
 from gradmesh.protocol.progress.weights import list_member_statuses, summarize_weights
+from gradmesh.protocol.wire.entries import FORK_COMMIT_LENGTH
 from gradmesh.protocol.wire.masks import decode_mask, list_indexes
 from gradmesh.protocol.wire.status import (
     AuditVerdict,
@@ -142,8 +143,8 @@ def _list_members(node: Node) -> tuple[MemberStatus, ...]:
     connected_mask = node.roles.router.subtree_mask
     if node.links.live_links:
         connected_mask |= node.waits.find_connected_workers(node.roles, node.voter.is_starting)
-    # Where a term can fork, a voter has published one round less.
-    lag = int(node.election.roster.can_fork)
+    # Where a term can fork, a voter for its third entry has published this many rounds less.
+    lag = FORK_COMMIT_LENGTH * node.election.roster.can_fork
     for status in list_member_statuses(node.state.ledger, node.membership):
         index, round_number = status.index, min(max(0, status.round - lag), committed_round)
         state: WorkerStateName = "training" if connected_mask >> index & 1 else "unreachable"

@@ -8,7 +8,7 @@ from operator import and_
 from gradmesh.protocol.consensus.terms import Election
 from gradmesh.protocol.overlay.routes import Router
 from gradmesh.protocol.overlay.timeouts import Timeouts
-from gradmesh.protocol.wire.entries import EntryId, Header
+from gradmesh.protocol.wire.entries import FORK_COMMIT_LENGTH, EntryId, Header
 from gradmesh.protocol.wire.masks import decode_mask
 from gradmesh.protocol.wire.settings import NetworkConfig
 
@@ -77,7 +77,8 @@ class Watchdog:
         is_faulty = self._entry_count > 2 * self._network.reroute_rounds + _SPARE_ENTRY_COUNT
         # The leader may have closed this round before it had the requests.
         has_omitted = self._has_omitted_requesters()
-        is_faulty |= has_omitted and self._had_omitted_requesters
+        is_too_short = 0 < header.term_length < FORK_COMMIT_LENGTH
+        is_faulty |= has_omitted and self._had_omitted_requesters and not is_too_short
         self._had_omitted_requesters = has_omitted
         if self._omission_count >= _OMISSIONS_PER_LEVEL * max(1, len(self._router.path or ()) - 1):
             self._omission_count = 0

@@ -283,9 +283,9 @@ class Leader:
         """Hand over to a leader that this one can dial, and so remains connected to."""
         context, first, links = self._inbox.context, self._first_context, self._links
         entry_count = context.head.index + 1 - first.head.index
-        min_length = FORK_COMMIT_LENGTH if context.roster.can_fork else 2
-        length = max(min_length, context.settings.network.reroute_rounds)
-        if (entry_count < length and not self._is_slow) or not context.needs_totals:
+        length = 1 if self._is_slow else max(2, context.settings.network.reroute_rounds)
+        length = max(length, FORK_COMMIT_LENGTH * context.roster.can_fork)
+        if entry_count < length or not context.needs_totals:
             return None
         mask = create_mask(index for index, vote in votes.items() if not vote.incarnation)
         mask &= context.present_mask
