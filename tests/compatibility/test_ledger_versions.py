@@ -168,7 +168,23 @@ def create_imported_log(earlier_step_count, **fields):
 
 @pytest.mark.parametrize(
     ("repeated_count", "restore_time", "expected"),
-    [(5, None, 840), (300, None, 840), (5, "before", 840), (300, "before", 840), (300, "after", 0)],
+    [
+        (5, None, 840),
+        (300, None, 840),
+        (5, "before", 840),
+        (300, "before", 840),
+        (300, "after", 0),
+        pytest.param(
+            5,
+            "after",
+            0,
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=AssertionError,
+                reason="no ledger shows whose restore was the last",
+            ),
+        ),
+    ],
 )
 def test_a_finish_keeps_the_steps_that_a_repair_of_the_release_repeats(
     repeated_count, restore_time, expected
