@@ -52,6 +52,7 @@ Begin with [that decision](replicated-log.md).
 - [The clip's allowances had no ceiling](ceilings-of-the-clip.md)
 - [Two informed attacks on an MLP exceeded the bound](narrowed-allowances.md)
 - [Hotspots: a limit that depends on neither the loss nor the time](many-hotspots.md)
+- [Attackers that hold 46% of the frauds](withheld-frauds.md)
 
 ### Speed and scale
 
@@ -163,6 +164,8 @@ Begin with [that decision](replicated-log.md).
 - [The loss of the faster rounds](loss-of-the-faster-rounds.md)
 - [A review of the promises and checks that were weakened](review-of-weakened-checks.md)
 - [The fuzzer and the kill campaign on the rules of 0.7.0](third-fuzz-campaign.md)
+- [Leads of stalls and of differing models](leads-of-stalls.md)
+- [Uneven jobs on the rules of 0.7.0](uneven-jobs-of-0.7.0.md)
 
 ## Superseded designs
 
@@ -247,6 +250,9 @@ Begin with [that decision](replicated-log.md).
 - [A continuous job dropped an absence](continuous-repayment.md)
 - [A lower rate after an absence tripled the job](restore-across-a-lower-rate.md)
 - [A restore with overlap was not exact](restore-with-overlap.md)
+- [A late worker's repayment oscillated, and a part of it was not recorded](late-repayment-oscillated.md)
+- [A continuous job hid the surplus of a repayment](continuous-surplus.md)
+- [A debt was repaid at another weight than it was missed at](debt-kept-the-former-weight.md)
 
 ### Bugs: commands and reports
 
@@ -289,6 +295,8 @@ Begin with [that decision](replicated-log.md).
 - [One worker's damaged copy of the manifest blocked every command of a run](damaged-manifest-copy.md)
 - [`export` passed while the audit failed](export-ignored-a-pending-change.md)
 - [One worker could forge every worker's quality report](forged-reports.md)
+- [`set` confirmed a rate that no step used](unused-rate-was-confirmed.md)
+- [A flipped bit in a kit's record of rounds stayed for ever](damaged-outbound-rounds.md)
 
 ### Bugs: data
 
@@ -342,6 +350,8 @@ Begin with [that decision](replicated-log.md).
 - [A flipped bit in a shard's record went unnoticed](damaged-shard-records.md)
 - [`train` resumed on edited files of a log or of a large directory](resumed-on-replaced-rows.md)
 - [A summary's row digests confirmed guessed rows despite `hash_key`](row-sketch-ignored-the-hash-key.md)
+- [One table's invalid file blocked the other tables of its shard](one-table-blocked-the-others.md)
+- [A blocked fingerprint was not reported](blocked-fingerprint.md)
 
 ### Bugs: membership and recovery
 
@@ -405,6 +415,10 @@ Begin with [that decision](replicated-log.md).
 - [Two writes that did not recover from a full disk](writes-after-a-full-disk.md)
 - [An elected leader could not lead](elected-leader-could-not-lead.md)
 - [`members update` kept a worker's row weight](update-kept-the-weight.md)
+- [An added worker's weight compared the rows of two windows](row-counts-of-two-windows.md)
+- [Updates of several shards left wrong weights](updates-of-several-shards.md)
+- [A forked term lost a published round (K29)](forked-terms.md)
+- [A restarted worker wrote other checkpoints for the rest of its job](restarted-worker-wrote-other-checkpoints.md)
 
 ### Bugs: optimizers
 
@@ -496,6 +510,7 @@ Begin with [that decision](replicated-log.md).
 - [A running job's export lacked the write after each step](running-export-lacked-writes.md)
 - [A restore lost the milestones of gradual pruning](several-writes-behind-flags.md)
 - [A test of diverging replicas failed now and then](unseeded-hook-test.md)
+- [A loop wrote more often than the job had steps](writes-after-the-last-round.md)
 
 ### Bugs: slow workers, links and stalls
 
@@ -537,6 +552,8 @@ Begin with [that decision](replicated-log.md).
 - [A returned site needed two minutes to catch up](return-of-a-site.md)
 - [A worker of varying speed missed steps of a healthy job](varying-worker-missed-steps.md)
 - [A worker with slow steps set the pace of rounds that lacked it](waits-for-a-worker-with-slow-steps.md)
+- [A second hung gradient was awaited eight times as long](second-hung-gradient.md)
+- [Duplicate entries kept a returned site out of the steps](duplicates-on-a-narrow-link.md)
 
 ### Bugs: the defence
 
@@ -568,6 +585,8 @@ Begin with [that decision](replicated-log.md).
 - [Each crash during a check barred two honest workers for the rest of the job](checks-never-expired.md)
 - [Honest workers were clipped in a job's first rounds](early-clips.md)
 - [A tampered leader of a large model omitted a site for longer](leader-omitted-a-site-for-longer.md)
+- [Ordinary shards were clipped if most others had no fraud](shards-without-positives.md)
+- [An attack lengthened its own limit before the loss showed it](attack-preceded-the-loss.md)
 
 ### Bugs: upgrades
 
@@ -593,6 +612,9 @@ Begin with [that decision](replicated-log.md).
 - [An upgraded job's own scheduler got 500 times its rate](upgraded-scheduler-rate.md)
 - [A finished job of 0.3.0 waited after its extension](extension-of-running-gossip-workers.md)
 - [The upgrade erased a continuous job's debts](upgrade-erased-continuous-debts.md)
+- [A debt from 0.5.0 was too small](imported-debts-were-too-small.md)
+- [An upgraded continuous job passed with wrong weights](estimated-continuous-debts.md)
+- [`finish` dropped the steps of a repair that an earlier release had begun](finish-during-an-upgraded-repair.md)
 
 ### Bugs: validation and early stopping
 
