@@ -28,4 +28,7 @@ So `test_push_pull.py` no longer requires that the first discarded step of such 
 
 A job of 20 or more workers is not reproducible anyway, and keeps its full overlap. Seed 9340161, with 36 workers and only lost messages, still fails. Its 45 steps of Adam end while the model swings through 0, at 0.5% of the optimum with and without the losses. The weights span -0.4% to 2.1% of the optimum, against -0.5% to 1.7%, and the check divides that by their mean. It is stored as an expected failure.
 
+Case 9720053 also passes only while no third absence occurs. A change of timing once moved one of its random cuts, so that a worker missed step 26 after two restores.
+The job then added 14 rounds instead of restoring, and its oscillating model ended 35% from the optimum, with a passed audit. That change was meant for users' loops, and now applies only to those. The weakness remains.
+
 **Test.** `test_a_restore_gives_the_fault_free_model` in `tests/protocol/test_overlap.py`, and the stored cases 9720053, 9803033 and 9820264.

@@ -206,8 +206,9 @@ class Contributor:
         now: float,
     ) -> None:
         result, self._lookahead = output
-        # After the last step, a learner need not compute a new gradient.
-        if not task.needs_validation and task.position < self._settings.rounds:
+        # After the last step, a user's loop computes no new gradient.
+        is_unused = self._settings.has_own_loader and task.position >= self._settings.rounds
+        if not (task.needs_validation or is_unused):
             start = task.step_index + (self._lookahead.used_count if self._lookahead else 0)
             step_count = min(task.step_count, result.total.next_step_index - start)
             self._step_durations.append((now - self.started_at) / max(1, step_count))
