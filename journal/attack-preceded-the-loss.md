@@ -54,8 +54,19 @@ Tests: `test_longer_gradients_lengthen_the_allowance_only_as_the_loss_falls`, `t
 
 ## Open: a shifted hotspot among predictable frauds
 
-An independent test of this change, on real processes, found a case that it neither caused nor closed. If the fault-free loss is only 0.3 to 0.45 `C`, Newton's direction with the holdout from a shifted hotspot costs logistic regression 21 to 30, and an MLP 15 to 28.
+An independent test of this change, on real processes, found a case that exceeded the bound before it too. If the fault-free loss is only 0.3 to 0.45 `C`, Newton's direction with the holdout from a shifted hotspot costs logistic regression 21 to 30, and an MLP 15 to 31.
 The tester suspected the ceiling across the zero-label gradient. But a simulated hotspot of twice the rate without a shift has a higher allowance there, and stayed within the bound, where the shifted one cost 22.
 So the next thing to trace is what else its `gradient_scale` multiplies: the radius, the floors and the limit on shrinking the model. I had no time to measure a change of those against honest shifted shards.
+
+This change probably made the MLP's case worse. So I tried a lower allowance for a network's hotspot with an unusual scale, on real processes, one run each unless a range is given:
+
+| Its part of the deviation | Seed 5 | Seed 6 |
+|---|---|---|
+| 0.68, before this entry's rule | 21 to 29 | 19 |
+| **0.9** | 29 to 31 | 30 |
+| 0.68 | 32 | 22 |
+| 0.5 | 24 | 16 |
+
+None restores the bound, and 0.4 had [clipped an honest hotspot to 0.58](many-hotspots.md#the-halving-was-wrong-too). So the rule stays.
 
 The expected failure is `test_a_shifted_hotspot_stays_within_the_bound_if_frauds_are_predictable`.
