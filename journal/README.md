@@ -511,6 +511,7 @@ Begin with [that decision](replicated-log.md).
 - [A restore lost the milestones of gradual pruning](several-writes-behind-flags.md)
 - [A test of diverging replicas failed now and then](unseeded-hook-test.md)
 - [A loop wrote more often than the job had steps](writes-after-the-last-round.md)
+- [A restore of round 0 ran a loop's code after `step` once too often](restore-of-round-0.md)
 
 ### Bugs: slow workers, links and stalls
 

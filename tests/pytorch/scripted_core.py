@@ -76,8 +76,9 @@ class ScriptedCore:
         return self.workers[index][0]
 
     def inject_fault(self, fault):
-        if fault in ("restore", "lost_entry"):
-            position = CHECKPOINT_INTERVAL if fault == "restore" else len(self.steps) - 1
+        positions = {"restore": CHECKPOINT_INTERVAL, "restore_first": 0}
+        if fault in (*positions, "lost_entry"):
+            position = positions.get(fault, len(self.steps) - 1)
             del self.steps[position:], self.contributors[position:]
             self.checkpoints = {k: item for k, item in self.checkpoints.items() if k <= position}
             self.positions = dict.fromkeys(self.positions, -1)

@@ -23,6 +23,7 @@ from tests.pytorch.scripted_core import ScriptedCore
 SCENARIOS = {
     "stragglers": {"slow": None, "pause": None, "neutral": None, "lost_entry": 23},
     "restart_at_checkpoint": {"restart_all": 16},
+    "restore_of_round_0": {"restore_first": 13},
     "restart_before_edits": {"restart_all": 3},
     "repeated_requests": {"no_ops": None, "retries": None, "restart_all": 21},
     "mixed": {"liar": None, "mixed": None, "restart_one": 20, "restore": 21},

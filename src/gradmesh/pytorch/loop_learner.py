@@ -418,6 +418,7 @@ class LoopLearner:
         follows_final_writes = not (self._is_in_step or self._is_first_round)
         if has_history and (is_shift or follows_final_writes or self._has_skipped_edit(position)):
             yield from self._discard_effects(self._run_probes(body))
+        yield from self._leave_step_before_round_0(body)
         settings, has_written = schedule.get_settings(position), self._replica.has_written
         self._writes.copy_parameters()
         if is_restart and not has_history:
@@ -479,6 +480,15 @@ class LoopLearner:
         self._replica.load_state(replace(self.save_state(), parameters=example.parameters))
         yield from self._run_body(body, example.settings)
         self._writes.record_probe(example)
+
+    def _leave_step_before_round_0(self, body: Body) -> LoopCall[None]:
+        """No step precedes round 0, so a repeat of it must not begin with the code after `step`."""
+
+        def run_remaining_code() -> LoopCall[None]:
+            yield from self._run_body(body._replace(step_count=0), self._seen_settings)
+
+        if body.position == 0 and self._is_in_step and self._outcome.result.loops_until_finished:
+            yield from self._discard_effects(run_remaining_code())
 
     def _offset_counters(self, body: Body, count: int) -> LoopCall[None]:
         for _ in range(count):
@@ -577,6 +587,7 @@ class LoopLearner:
             )
         may_be_flag = outcome.result.reads_round and self._has_witnesses()
         if self._is_shifted and position and not (schedule.last_edit or may_be_flag):
+            yield from self._leave_step_before_round_0(body._replace(position=position - 1))
             earlier = yield from self._run_body(body._replace(position=position - 1), settings)
             if earlier.edits == outcome.edits and not self._outcome.edits:
                 problem = f"a repeat of round {position - 1} has a new edit"
