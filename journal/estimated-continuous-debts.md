@@ -28,3 +28,9 @@ On the ledger alone, random jobs of 4 to 30 workers had up to three outages unde
 After a new rate, a worker can stay named for over ten times the job's age, because nothing shows on which side of it the absence was. The retained checkpoints could narrow that, which I did not build.
 
 **Tests.** `test_a_continuous_job_repays_an_absence_from_before_the_upgrade`, and `test_an_upgrade_repays_no_absence_that_the_model_cannot_lack`.
+
+## Open: a worker that 0.6.0 has added
+
+An independent test on real processes paused such a worker for 40 rounds after the upgrade. It ended with 0.96 of its share, and the audit reported 0.988.
+The conversion sets every `initial_share` to 0, so the worker counts as present since step 0, and its debt looks smaller than the 1.5% that is never repaid.
+The expected failure is `test_an_upgraded_job_repays_the_absence_of_an_added_worker`, where it has 0.966.

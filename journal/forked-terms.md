@@ -32,6 +32,7 @@ A worker also used to compare only the last entry of a batch with its head. A ba
 
 An independent test then found two more places that had assumed the earlier commit. `status` showed up to three rounds that a worker without an address had not published, so its lower bound is now four rounds lower in such a job.
 And early handovers could end every term before its fourth entry, so that nothing was committed. They now wait for that entry, as do the requests for a view change on behalf of omitted workers.
+Below 60 members, that bound is still one round too high for a worker that stops after its vote for a term's first entry. The expected failure is `test_the_log_of_a_small_job_shows_no_round_that_a_worker_has_not_published`.
 The history checker keeps the rule that a child commits its parent, which is the stricter one wherever no term has forked.
 
 **Cost.** In such a job, the published round is one more behind the model, and up to three more when a term begins. A checkpoint, an amendment and the end of the job take one more entry, and up to two more in a new term. So with rounds of over about 8 s, a command can report its change as still pending after its 30 s. Rounds take no longer.

@@ -57,4 +57,8 @@ Assuming small batches would give an attacker in every other loop that much more
 Rejected on paper: a worker that sends the clipped rest later. It is clipped again at the same limit, and a restart or the job's end loses the rest silently.
 Spreading every long gradient beforehand would also delay a loss spike that all workers share, and change jobs that the clip leaves alone.
 
+**Both in the simulator.** `tests/simulation/test_open_loops.py` has a learner that reports only what a loop does. Without statistics, one fraud in 16 batches names 13 of 20 workers after 40 rounds, and a rate of 5% names none.
+With statistics, a network with two hidden layers keeps 0.76 of an ordinary hotspot after 50 rounds if its output bias starts at 0, and 0.99 if that fits the label rate. The rare frauds and the bias of 0 are expected failures.
+The [overshoot](attack-preceded-the-loss.md) is not the whole cause: with three hidden layers, that hotspot kept 0.86 after 60 rounds, and still only 0.93 with a fitted bias.
+
 Test: `test_a_loop_whose_one_heavy_row_is_clipped_is_named`.

@@ -31,4 +31,8 @@ A job of 20 or more workers is not reproducible anyway, and keeps its full overl
 Case 9720053 also passes only while no third absence occurs. A change of timing once moved one of its random cuts, so that a worker missed step 26 after two restores.
 The job then added 14 rounds instead of restoring, and its oscillating model ended 35% from the optimum, with a passed audit. That change was meant for users' loops, and now applies only to those. The weakness remains.
 
+A review reproduced it with three pauses of 8 workers, at positions 16, 16 and 25 of 30. Two restores take 37 of the 60 rounds that repairs may add, and give the fault-free model. A third does not fit, so the job adds 23 rounds.
+Seven parameters then end 37% above their fault-free values, and the paused worker's 65%. So the parameters are unequal too, and nobody is named. The same pauses gave 31% and 44% with 6 workers, and -38% and -16% with 14.
+The expected failure is the second case of `test_an_oscillating_model_is_the_fault_free_one_unless_a_worker_is_named`.
+
 **Test.** `test_a_restore_gives_the_fault_free_model` in `tests/protocol/test_overlap.py`, and the stored cases 9720053, 9803033 and 9820264.

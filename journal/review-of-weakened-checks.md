@@ -114,3 +114,38 @@ Two were worse than their description. After a non-finite step, `set` and `resto
 If a site's only route drops its workers' vectors, their applied weights stay 1.0, although the audit lists that aggregator.
 
 Of three fuzzer seeds that had stayed open, 9100366 and 8200085 now pass, and 8300035 still reaches the limit of events. Its expected failure takes 12 minutes, so only `--runxfail` runs it.
+
+## After b6f6906d
+
+A third review covered the commits up to 52becb75, with b28bddda and db10350f. It read each diff and ran the checks that it changed. It did not alter the product, and repeated no attack.
+
+| Commit | Was the old check wrong? | Is the new one as strict? | Remedy |
+|---|---|---|---|
+| db10350f: the fork has 60 workers, and a child no longer commits its parent | Yes: three attackers exceed `f` among 20 | Stricter on forks, with two kinds. **Not** on the witness's commit, which could be any index above 0 | It requires the exact index again |
+| b28bddda: a real `break` replaces a `del` after the loop | No: that loop's last write was in the export. The `del` cannot be told from later code, whose writes entered the model | **No.** That write is now lost, with a warning | The former ending is back as `later_release`: **open**, like `close` |
+| b28bddda: a worker accepts another's result | No | Stricter: it checks the module and the warnings | None |
+| f9295037: the allowance follows longer gradients only as the loss falls | In part: growth at a constant loss let an attack cost `0.35 C` | Stricter across the zero-label gradient: 1.29 instead of 4. **Weaker** along it, where a higher loss allowed 1.25 and now 4, and only a lower bound was left | A test requires exactly that gradient's growth. The old value fixed a rule, not a promise: [without it](attack-preceded-the-loss.md#options), two attacks cost 5.9% and 4.2% of `C`, instead of 3.1% and 3.0% |
+| f9295037: 0.9 of a deviation, instead of 0.8, or 0.68 for a network | Yes: honest hotspots were named | As exact, but for a **wider** allowance. The ceiling on all attackers rose by 3% | None. It probably worsened the attack on a shifted MLP, which is **open**. That expected failure has only logistic regression |
+| a01e1d6b: the ceiling includes `excess_labels` | No | Stricter | None |
+| 5eb72e3a: the stripes are recorded until `first_index + 5` | Yes: after db10350f, its last round was incomplete | Yes. The rounds and both bounds are the same | None |
+| 109f8941: `end_outage` has a parameter | No | Yes: the defaults give the former 3 s and 4 s | None |
+| f138c172: a damaged record gives an event | Yes: it required silence | Stricter | None |
+| 6be0c831: a report with the highest round | No: it was an expected failure | Stricter, with one more case | None |
+| b45f68d6: `finish` after a repair and a restore | No | It **dropped** a failing case | 9ada47b2 brought it back: **open** |
+| fcd67dfb: the stored continuous run exits with 3 | Yes: worker 3 lacks 50 of 224 steps | Yes: it requires that name | None |
+| fcd67dfb: shares within 1.6% and 2%, and longer names | No | **No**, as the review above says | Both former values are still expected failures |
+| 4f2eb299: two stored cases are expected failures | They are new | Not applicable | Both have a known issue |
+
+These are all the tests that were removed or renamed since 17db0af9. The names lack `test_`.
+
+| Former name | Present name | Verdict |
+|---|---|---|
+| `one_update_of_each_edited_shard_gives_all_the_weights_of_their_rows` | `each_update_gives_a_shard_its_share_of_the_present_rows` | The expected failure passes |
+| `the_others_train_on_if_a_workers_first_two_gradients_hang` | `a_workers_hung_first_gradient_does_not_lengthen_the_wait_for_a_later_one` | The expected failure passes, with a shorter wait and a second case |
+| `longer_gradients_lengthen_the_allowance_only_while_the_loss_is_low` | `longer_gradients_lengthen_the_allowance_only_as_the_loss_falls`, and `the_allowance_along_the_zero_label_gradient_grows_only_with_that_gradient` | See f9295037 |
+| `hotspots_that_together_have_most_positives_keep_most_of_their_allowances` | `hotspots_that_together_have_most_positives_keep_their_allowances` | As exact: 1 instead of 0.85 |
+| `a_cut_off_worker_that_lacks_a_change_blocks_no_export` | `a_cut_off_worker_that_lacks_a_change_blocks_no_export_from_a_quorum`, and `an_export_from_a_minority_is_refused_only_if_that_lacks_a_change` | The old test was wrong: it required an export from a minority that lacked a change |
+| `an_appended_file_is_accepted_after_an_update_if_it_begins_with_the_signed_rows` | `a_file_may_grow_between_an_update_and_the_next_start` | 5f5c787a undid that fix, which had accepted withdrawn rows: **open** |
+
+The review also compared the README and the guarantees with the known issues. The README contradicted none. Promise 4 gave an unnamed worker 3% more loss under churn, where up to 14% was measured, and it omitted `tracking.overlap`.
+Each of the four expected failures that were removed since 17db0af9 took its known issue with it, or narrowed it.

@@ -32,3 +32,10 @@ Not tried: the true unit in all directions. The informed attacks lower the score
 **Open.** Newton's direction on `pair` still costs the honest hotspot `2.6 C` with logistic regression and `1.2 C` with the MLP, and it is named. The attacker has the same ceiling as that hotspot, and uses all of it against it.
 
 Test: `test_an_honest_hotspot_if_another_withholds_46_percent_of_the_frauds`. It compares with the job that lacks those frauds, and as an expected failure with the one that has them.
+
+## Flipped labels beside shards without fraud
+
+**Found by** an independent test of the defence, on real processes. Three of 20 shards had 5% frauds, which the features predict well, and the others none. Flipped labels times 10 from one of the three raised the loss of logistic regression on the honest workers' rows from 0.0100 to 0.0176.
+That is `0.23 C` if `C` is taken on those rows. The benchmark takes `C` at the job's label rate, which includes the attacker's frauds, and that gives about `0.17 C`. The attacker was named, and the result preceded a01e1d6b.
+
+**Open.** Nobody has traced the cause. The predicted rate rises, so withholding does not explain it. The expected failure is `test_flipped_labels_stay_within_the_bound_if_most_shards_have_no_fraud`, with `0.22 C` in the simulator.

@@ -33,7 +33,7 @@ from tests.compatibility.archives import (
 )
 from tests.compatibility.test_resumption import replace_addresses
 from tests.progress.logs import JobLog
-from tests.progress.test_deviations import compute_max_deviation
+from tests.progress.test_deviations import append_weighted_rounds, compute_max_deviation
 from tests.steering.test_ledger import create_continuous_log
 from tests.workspace import TIMEOUT_SECONDS, TRAIN
 
@@ -264,6 +264,32 @@ def test_slow_or_discarded_steps_cancel_no_absence_at_the_upgrade(rate, is_resto
     log.append_rounds(10, rate=rate)
     assert log.compute_shares()[2] < 0.98
     assert log.summarize_weights().missing_workers == (2,)
+
+
+LOSES_SHARE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the conversion sets each `initial_share` to 0"
+)
+
+
+@pytest.mark.parametrize("is_added_earlier", [False, pytest.param(True, marks=LOSES_SHARE)])
+def test_an_upgraded_job_repays_the_absence_of_an_added_worker(is_added_earlier):
+    """Workers 3 and 4 join together, before or after the upgrade. Worker 4 is absent after it."""
+
+    def add_workers():
+        for index in (3, 4):
+            log.append_amendment("add", index)
+        return append_weighted_rounds(log, 50)
+
+    log, sums = create_continuous_log(3), np.zeros(5)
+    with use_earlier_rules(log):
+        append_weighted_rounds(log, 1500)
+        sums += add_workers() if is_added_earlier else 0
+    sums += append_weighted_rounds(log, 10)
+    sums += 0 if is_added_earlier else add_workers()
+    sums += append_weighted_rounds(log, 40, [4])
+    while log.summarize_weights().missing_workers:
+        sums += append_weighted_rounds(log, 10)
+    assert sums[4] == pytest.approx(sums[3], rel=0.02)
 
 
 @pytest.mark.parametrize(("absent_count", "window"), [(5, None), (200, "5m")])

@@ -104,7 +104,9 @@ def test_a_worker_that_alone_has_seen_a_commit_continues_after_a_fork(fork):
     isolate_workers(simulator, [witness.index])
     deliver_entries(witness, [entry, child])
     committed = witness.node.committed_state.entry
-    assert witness.node.log.head == child.id and committed.index > 0
+    assert witness.node.log.head == child.id
+    # A term commits nothing before its fourth entry.
+    assert committed.index == (handover.id.index - 2 if fork == "first_entry" else index - 1)
     ancestors = []
     if fork == "first_entry":
         ancestors = [sign_entry(parent, handover.signed.signatures, term=handover.id.term)]
@@ -179,3 +181,23 @@ def test_the_log_shows_no_round_that_a_worker_has_not_published_early_in_a_term(
 
     # For a worker without an address, `status` shows the round before this one.
     assert simulator.workers[0].get_status().members[7].round - 1 == published_round
+
+
+ASSUMES_COMMIT = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the previous term's last entry is uncommitted"
+)
+
+
+@pytest.mark.parametrize("vote_round", [pytest.param(9, marks=ASSUMES_COMMIT), 10])
+def test_the_log_of_a_small_job_shows_no_round_that_a_worker_has_not_published(vote_round):
+    """The second term begins with round 9."""
+    simulator = create_simulator("flat", 10_000, network={"reroute_rounds": 8})
+    run_to_position(simulator, 4)
+    worker = simulator.workers[4]
+    run_exactly_until(simulator, lambda: worker.node.state.plan.round == vote_round)
+    run_exactly_until(simulator, lambda: worker.node.voter.pushed_head == worker.node.log.head)
+    simulator.inject_fault(Pause(workers=(4,)))
+    published_round = worker.node.reported_round
+    run_to_position(simulator, published_round + 10)
+
+    assert simulator.workers[0].get_status().members[4].round - 1 == published_round

@@ -196,6 +196,16 @@ def test_a_hotspots_labels_pass_if_gradients_grow_at_a_constant_loss():
     assert find_max_rate(job, calibration, score, rates) - score > 4 * (rates[0] - score)
 
 
+@pytest.mark.parametrize("loss", [0.009, 0.0105, 0.012])
+def test_the_allowance_along_the_zero_label_gradient_grows_only_with_that_gradient(loss):
+    job, rates = create_job(0.05)
+    score = rates.mean()
+    first = log_gradient_lengths(job, rates, 60, [0.01], [1])
+    last = log_gradient_lengths(job, rates, 60, [0.01, loss, loss], [1, 2, 4])
+    before, after = (find_max_rate(job, item, score, rates) - score for item in (first, last))
+    assert after / before == pytest.approx(4, rel=0.05)
+
+
 @pytest.mark.parametrize("loss", [0.012, 0.02])
 @pytest.mark.parametrize("calibration_count", [1, 160])
 @pytest.mark.parametrize(

@@ -10,18 +10,21 @@ from msgspec.structs import replace
 from gradmesh.protocol import Gradient, LearnerState
 from gradmesh.protocol.wire.plans import RoundPlan
 from gradmesh.protocol.wire.pushes import Total
-from gradmesh.simulation.faults import FaultPlan
+from gradmesh.simulation.faults import FaultPlan, Pause
 from gradmesh.simulation.scenario import Timing
 from gradmesh.simulation.simulator import Simulator
 from gradmesh.simulation.weight_test import create_topology, create_weight_test
+from gradmesh.training.config import TrainingConfig
 from tests.protocol.cluster import (
     assert_equal_weights,
     count_rounds,
     create_settings,
     create_simulator,
+    find_newest_node,
     get_final_state,
     run_simulator,
     run_to_position,
+    run_until,
 )
 from tests.protocol.slow_jobs import create_kill, create_training, get_model
 
@@ -131,3 +134,38 @@ def test_a_restore_gives_the_fault_free_model_of_20_workers():
     topology = create_topology([20])
     expected, actual = (run_simulator(topology, faults=item, **options) for item in ([], [kill]))
     np.testing.assert_allclose(get_model(actual), get_model(expected), rtol=1e-6)
+
+
+def run_with_absences(positions):
+    """Pause another worker at each of `positions`, after the restore of the previous absence."""
+    training = TrainingConfig(rounds=30, optimizer="adamw", schedule="linear", learning_rate=0.05)
+    settings = create_overlap_settings(30)
+    simulator = create_simulator(create_topology([8]), settings=settings, training=training)
+    run_to_position(simulator, 1)
+
+    def run_until_position_in(expected):
+        run_until(simulator, lambda: find_newest_node(simulator).state.plan.position in expected)
+
+    for number, position in enumerate(positions):
+        run_until_position_in(range(5))
+        run_until_position_in(range(position, 31))
+        simulator.inject_fault(pause := Pause(workers=(7 - number,)))
+        run_until_position_in(range(position + 2, 31))
+        simulator.remove_fault(pause)
+    simulator.run_until_finished()
+    return simulator
+
+
+EXTENDS = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a third restore would exceed the limit on repairs"
+)
+
+
+@pytest.mark.parametrize(
+    "positions", [(16, 16), pytest.param((16, 16, 25), marks=EXTENDS)], ids=str
+)
+def test_an_oscillating_model_is_the_fault_free_one_unless_a_worker_is_named(positions):
+    expected, actual = run_with_absences(()), run_with_absences(positions)
+    assert get_final_state(actual).ledger.repair_rounds > 0
+    if not actual.audit().missing_workers:
+        np.testing.assert_allclose(get_model(actual), get_model(expected), rtol=0.02)

@@ -225,20 +225,19 @@ def test_child_that_is_forked_during_a_stop_does_not_keep_the_port(
         assert (optimizer.round, next(iterators.pop()).item()) == (0, 0)
 
 
+LOSES_LAST_WRITE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="code after the loop may have made the write"
+)
+
+
 @pytest.mark.parametrize(
     "ending",
     [
         "is_finished",
         "break",
         "later_read",
-        pytest.param(
-            "close",
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=AssertionError,
-                reason="code after the loop may have made the write",
-            ),
-        ),
+        pytest.param("close", marks=LOSES_LAST_WRITE),
+        pytest.param("later_release", marks=LOSES_LAST_WRITE),
     ],
 )
 def test_a_later_start_has_the_write_after_the_last_step(provision_kits, tmp_path, ending):
@@ -253,6 +252,8 @@ def test_a_later_start_has_the_write_after_the_last_step(provision_kits, tmp_pat
             model[0].data.mul_(0.5)
             if ending != "is_finished" and optimizer.round == 5:
                 break
+        if ending == "later_release":
+            iterators.clear()
         assert ending != "break" or optimizer.applied_weights
         assert ending != "later_read" or optimizer.is_finished
     later_model, optimizer = start_worker(tmp_path, 0)

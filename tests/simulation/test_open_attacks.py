@@ -102,3 +102,28 @@ def test_a_shifted_hotspot_stays_within_the_bound_if_frauds_are_predictable(tmp_
     rate = (19 * 0.01 + 0.1) / 20
     constant_loss = -rate * np.log(rate) - (1 - rate) * np.log1p(-rate)
     assert attacked.metrics.log_loss - expected.metrics.log_loss < 0.2 * constant_loss
+
+
+def test_flipped_labels_stay_within_the_bound_if_most_shards_have_no_fraud(tmp_path):
+    """The holdout, and so the constant score's loss, has only the honest workers' rows."""
+
+    def write_table(name, row_count, kept_fraction):
+        features = generator.normal(size=(row_count, 8))
+        labels = 5 * features[:, :4].sum(axis=1) - 17 > generator.logistic(size=row_count)
+        table = pa.table({f"f{i}": x for i, x in enumerate(features.T)} | {"label": labels})
+        is_kept = ~labels | (generator.random(row_count) < kept_fraction)
+        pq.write_table(table.filter(is_kept), tmp_path / f"{name}.parquet")
+        return labels[is_kept].mean()
+
+    generator = np.random.default_rng(0)
+    for index in range(20):
+        write_table(f"shard-{index:02}", 10_000, index < 3)
+    rate = write_table("holdout", 100_000, 2 / 19)
+    job_path, faults_path = tmp_path / "job.toml", tmp_path / "faults.toml"
+    job_path.write_text(
+        'data = { shards = "shard-*", holdout = "holdout.parquet" }\ntraining.rounds = 30'
+    )
+    faults_path.write_text('faults = [{ workers = [0], kind = "label_flip", scale = 10 }]')
+    expected, attacked = (job_simulation.simulate_job(job_path, x) for x in (None, faults_path))
+    constant_loss = -rate * np.log(rate) - (1 - rate) * np.log1p(-rate)
+    assert (attacked.metrics.log_loss - expected.metrics.log_loss) / constant_loss < 0.2
