@@ -71,14 +71,37 @@ Three independent tests covered the core, the clients and the operator's tools a
 
 One more came from 1,000 samples of `status` in a healthy job of 40 real workers with uneven gradient times. None had an unreachable worker, and a killed one showed after 1.4 to 2.2 s. But 2% to 14% of the samples were `incomplete`, because [a slow worker missed steps](varying-worker-missed-steps.md).
 
+Its leads:
+
+- Jobs with `tracking.overlap` that differ without a fault, and a firewall that forgets its connections, are in [leads of stalls](leads-of-stalls.md).
+- An honest own loop with rare frauds does name workers. That is a known issue.
+- A loop's further iterations at each checkpoint came from [a restarted worker's ledger](restarted-worker-wrote-other-checkpoints.md), and not from probes.
+- `outbound-rounds.json` has [a checksum](damaged-outbound-rounds.md) now. The table of processes has none.
+- Nobody has followed one run in which row weights, sampling and lookahead together had 1.7% more loss.
+
+## The third series of tests
+
+| Test | Finds | Fixed | Fixed in part, or only reported now | Open |
+|---|---|---|---|---|
+| The core | 3 | 2 | | A site whose link becomes narrow is dropped |
+| The clients | 7 | 4 | A write after a read of `is_finished`; shards without frauds | An extension omits a loop's other writes |
+| The operator's tools | 7 | 5 | A debt from 0.5.0 beside a removal | A file that grows after its update, whose fix I undid |
+| The fixes of consensus and commands | 3 | 2 | `status` is still one round high below 60 members | |
+| The fixes of weights | 5 | 5 | | |
+| The fixes of the clip and of loops | 2 | | A last write to a buffer | An informed attack exceeds the bound |
+| The last fixes | 2 | | | A worker that 0.6.0 added lacks 4%; flipped labels exceed the bound |
+
+Of the last four tests' twelve finds, five came from the fixes that they had been given. So the rate of new bugs has not fallen, and I expect more, above all where an upgrade meets a change of members or settings.
+
 Leads that nobody has followed:
 
-- Fault-free jobs with `tracking.overlap` ended with different models in two of four runs.
-- An honest own loop with 0.1% frauds named four workers, and one in 0.6.0 (one run each).
-- Row weights with sampling and lookahead together had 1.7% more loss (one run).
-- A loop with a fixed number of iterations spends about eight more at each checkpoint than in 0.6.0, probably on probes of its writes.
-- When a firewall forgets its connections, a site is absent for about 10 s.
-- `outbound-rounds.json` and the table of processes have no checksum.
+- SIGTERM may be lost while a worker opens its shard again after an update, and a growing S3 shard may be refused then.
+- A restore point from before an upgrade may cross files that were replaced under 0.6.0.
+- The model file lacks the failed change of a `revoke` that races a run's end. `set training.rounds` there once succeeded while `train` exited with 1.
+- A file that is replaced with equal size and modification time is noticed only at a restart.
+- Functions of the Python API print warnings about quality.
+- With the leader killed every 30 s, a job made 5 rounds in 75 s after a site had caught up.
+- A worker whose usual gradient takes 2 s or more may never ask the job to wait for it.
 
 ## The last three alerts
 
