@@ -11,6 +11,8 @@
 My first version did that before every body of round 0, probes included. Two existing tests then showed that an undeclared counter was no longer refused after a restart, because its edit fell into the discarded part.
 It now precedes only the round's own body, and the check that compares round 1 with it.
 
-**Limit.** A loop that never reads `is_finished`, directly or through `iterate_batches`, has no point at which it can be stopped, and still runs that code once more.
+The same check then broke the second version. A loop that reads `is_finished` once an epoch was stopped only at its next `step`, and so lost an edit before that. The fix now applies only if such a read has preceded every `step`, as in `iterate_batches`.
 
-**Test.** The scenario `restore_of_round_0` in `tests/pytorch/test_programs.py`. Four of its programs failed before.
+**Open.** Any other loop still runs the code after `step` once more, and so does one that reads `is_finished` between `step` and its edit. By reading, a loop whose every iteration begins with an edit, and only then reads `is_finished`, now loses one edit.
+
+**Test.** The scenario `restore_of_round_0` in `tests/pytorch/test_programs.py`. Four of its programs failed before. `test_a_loop_that_rarely_reads_is_finished_repeats_round_0` has the regression, and the open bug.

@@ -89,9 +89,9 @@ Its leads:
 | The fixes of consensus and commands | 3 | 2 | `status` is still one round high below 60 members | |
 | The fixes of weights | 5 | 5 | | |
 | The fixes of the clip and of loops | 2 | | A last write to a buffer | An informed attack exceeds the bound |
-| The last fixes | 2 | | | A worker that 0.6.0 added lacks 4%; flipped labels exceed the bound |
+| The last fixes | 3 | | | A worker that 0.6.0 added lacks 4%; flipped labels exceed the bound; `status` is a few rounds high after an early failure of a leader |
 
-Of the last four tests' twelve finds, five came from the fixes that they had been given. So the rate of new bugs has not fallen, and I expect more, above all where an upgrade meets a change of members or settings.
+Of the last four tests' thirteen finds, five came from the fixes that they had been given. So the rate of new bugs has not fallen, and I expect more, above all where an upgrade meets a change of members or settings.
 
 Leads that nobody has followed:
 
@@ -101,6 +101,7 @@ Leads that nobody has followed:
 - A file that is replaced with equal size and modification time is noticed only at a restart.
 - Functions of the Python API print warnings about quality.
 - With the leader killed every 30 s, a job made 5 rounds in 75 s after a site had caught up.
+- One returned site took 195 s to catch up, and one start of 60 workers had no round in 200 s, both on overloaded cores.
 - A worker whose usual gradient takes 2 s or more may never ask the job to wait for it.
 
 ## The last three alerts

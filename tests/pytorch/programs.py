@@ -64,6 +64,7 @@ class Program:
     run_at_end: Callable = do_nothing
     table_options: dict | None = None
     has_loop_state: bool = False
+    is_finished: Callable = lambda loop: loop.mesh.is_finished
     uses_loader: bool = True
     max_gradient_norm: float | None = None
 
@@ -85,7 +86,7 @@ class Program:
         ) as loop.mesh:
             batches = loop.mesh.iterate_batches(DataLoader(range(row_count), None))
             uses_loader = self.uses_loader or not row_count
-            for _ in batches if uses_loader else iter(lambda: loop.mesh.is_finished, True):
+            for _ in batches if uses_loader else iter(lambda: self.is_finished(loop), True):
                 self.clear_gradients(loop)
                 self.run_before(loop)
                 inputs, keys, labels = read_batch(position := loop.mesh._round)

@@ -92,6 +92,20 @@ def test_undeclared_counter_that_no_longer_reaches_its_edit_is_refused(check_pro
         check_program(program, {"restart_all": 16})
 
 
+REPEATS_CODE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no read ends the body")
+
+
+@pytest.mark.parametrize("name", ["run_before", pytest.param("run_after", marks=REPEATS_CODE)])
+def test_a_loop_that_rarely_reads_is_finished_repeats_round_0(check_program, name):
+    def is_finished(loop):
+        is_first, loop.has_started = not hasattr(loop, "has_started"), True
+        return (is_first or loop.mesh.round == ROUND_COUNT) and loop.mesh.is_finished
+
+    edit = {name: lambda loop: increment_count(loop) % 10 == 0 and scale_rate(loop)}
+    program = Program(**edit, has_loop_state=True, uses_loader=False, is_finished=is_finished)
+    check_program(program, {"restore_first": 13})
+
+
 @pytest.mark.parametrize("keyword", [False, True])
 def test_a_step_with_a_closure_gives_pytorchs_result(check_program, keyword):
     def run_step(loop):

@@ -71,6 +71,7 @@ class BodyResult(NamedTuple):
         reads_round: Whether it has read `round`.
         loops_until_finished: Whether it has read `is_finished`, and so has spare iterations.
             After the last `step`, whether that read or a `break` has ended the body.
+        checks_each_step: Whether such a read has preceded every `step`, and so ends an iteration.
     """
 
     loss: float
@@ -79,6 +80,7 @@ class BodyResult(NamedTuple):
     reads_round: bool = True
     loops_until_finished: bool = True
     zero_label_loss: Callable[[], Tensor] | None = None
+    checks_each_step: bool = False
 
 
 class _Outcome(NamedTuple):
@@ -487,7 +489,7 @@ class LoopLearner:
         def run_remaining_code() -> LoopCall[None]:
             yield from self._run_body(body._replace(step_count=0), self._seen_settings)
 
-        if body.position == 0 and self._is_in_step and self._outcome.result.loops_until_finished:
+        if body.position == 0 and self._is_in_step and self._outcome.result.checks_each_step:
             yield from self._discard_effects(run_remaining_code())
 
     def _offset_counters(self, body: Body, count: int) -> LoopCall[None]:

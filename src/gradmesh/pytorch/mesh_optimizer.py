@@ -102,6 +102,7 @@ class MeshOptimizer:
         self._may_write_late = False
         # Whether the loop has read `round` or `is_finished` since its last `step`.
         self._has_read_progress = False
+        self._has_read_finished, self._checks_each_step = False, True
         self.applied_weights: dict[int, float] = {}
         self.missing_workers: tuple[int, ...] = ()
         self.clipped_workers: dict[int, float] = {}
@@ -158,7 +159,7 @@ class MeshOptimizer:
 
     @property
     def is_finished(self) -> bool:
-        self._loops_until_finished = self._has_read_progress = True
+        self._loops_until_finished = self._has_read_progress = self._has_read_finished = True
         self._report_late_write()
         was_finished = self._is_finished
         self._finish_final_body()
@@ -220,6 +221,8 @@ class MeshOptimizer:
                 "zero_label_loss; pass a function that returns the batch's loss with the label 0"
             )
         may_continue = self._has_read_progress or self._loops_until_finished
+        self._checks_each_step &= self._has_read_finished
+        self._has_read_finished = False
         if not grad_scaler or self._unscale_gradients(grad_scaler):
             if loss is not None:
                 self._losses.append(loss.detach() if isinstance(loss, Tensor) else loss)
@@ -350,9 +353,8 @@ class MeshOptimizer:
             return
         mean_loss = float(sum(self._losses)) / max(len(self._losses), 1)
         flags = self._reads_round, self._loops_until_finished
-        self._start_body(
-            BodyResult(mean_loss, self.step_index, is_loader_empty, *flags, zero_label_loss)
-        )
+        result = BodyResult(mean_loss, self.step_index, is_loader_empty, *flags, zero_label_loss)
+        self._start_body(result._replace(checks_each_step=self._checks_each_step))
         has_ever_written = self._replica.has_ever_written
         self._may_write_late = self._is_finished and (
             self._loops_until_finished or has_ever_written
