@@ -166,6 +166,7 @@ Begin with [that decision](replicated-log.md).
 - [The fuzzer and the kill campaign on the rules of 0.7.0](third-fuzz-campaign.md)
 - [Leads of stalls and of differing models](leads-of-stalls.md)
 - [Uneven jobs on the rules of 0.7.0](uneven-jobs-of-0.7.0.md)
+- [Each promise of 0.7.0, as two independent tests found it](promises-of-0.7.0.md)
 
 ## Superseded designs
 

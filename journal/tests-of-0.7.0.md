@@ -93,6 +93,10 @@ Its leads:
 
 Of the last four tests' thirteen finds, five came from the fixes that they had been given. So the rate of new bugs has not fallen, and I expect more, above all where an upgrade meets a change of members or settings.
 
+[Two further tests](promises-of-0.7.0.md) then checked the promises.
+
+The README's demo ran in a fresh clone. The main job ran from a wheel and from a git URL, at 3d78b555, and ended 1.4% and 0.85% above central training, with only the attacker named.
+
 Leads that nobody has followed:
 
 - SIGTERM may be lost while a worker opens its shard again after an update, and a growing S3 shard may be refused then.
