@@ -418,7 +418,7 @@ Begin with [that decision](replicated-log.md).
 - [`members update` kept a worker's row weight](update-kept-the-weight.md)
 - [An added worker's weight compared the rows of two windows](row-counts-of-two-windows.md)
 - [Updates of several shards left wrong weights](updates-of-several-shards.md)
-- [A forked term lost a published round (K29)](forked-terms.md)
+- [A forked term lost a published round](forked-terms.md)
 - [A restarted worker wrote other checkpoints for the rest of its job](restarted-worker-wrote-other-checkpoints.md)
 
 ### Bugs: optimizers

@@ -1,4 +1,4 @@
-# A forked term lost a published round (K29)
+# A forked term lost a published round
 
 **Found by** reasoning about the [co-signers](co-signing.md). A simulated test then showed it.
 

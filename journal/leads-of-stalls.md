@@ -40,7 +40,7 @@ Of four workers, one missed 100 entries, and then needed 0.5 s for each. The job
 
 A site that stops a larger job while it catches up is the same case. Both have expected failures.
 
-## Blocked dials (K24)
+## Blocked dials
 
 A worker whose planned ancestors had all left its dials unanswered during a working term took any live path in the next one. Either it had no parent until then (A), or kept the planned one (B).
 The cells are the seconds in rounds of over 0.15 s, in four terms of 60 rounds with 20 workers.
