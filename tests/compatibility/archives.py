@@ -1,5 +1,6 @@
 """Extracts the job of a release. Its `states.json` has what the release read from its logs."""
 
+import copy
 import json
 import struct
 import tarfile
@@ -28,12 +29,12 @@ TREE_RELEASES = ["0.4.0", "0.5.0"]
 def extract_files(name, release):
     with tarfile.open(RELEASES_DIRECTORY / f"{release}.tar.xz") as archive:
         prefix = f"{name}/"
-        members = (
-            member.replace(name=member.name.removeprefix(prefix))
-            for member in archive
-            if member.name.startswith(prefix)
-        )
-        archive.extractall(members=members, filter="data")
+        members = [copy.copy(member) for member in archive if member.name.startswith(prefix)]
+        for member in members:
+            member.name = member.name.removeprefix(prefix)
+        # Python 3.11.3 and earlier have no filters.
+        archive.extraction_filter = getattr(tarfile, "data_filter", None)
+        archive.extractall(members=members)
 
 
 def extract_job(name, release="0.3.0"):
